@@ -55,12 +55,13 @@ void Group::crash(Member member) {
   Host& host = hosts_[member];
   if (!host.process.up()) return;
   world_.trace("{} crashes", member);
-  if (host.writing && world_.percent(30)) {
+  Chance chance = world_.chance_for("crash", member);
+  if (chance.percent(30) && host.writing) {
     host.disk.write(*host.writing);
   } else if (host.writing) {
     world_.count("unsynced writes dropped");
   }
-  if (host.saving && world_.percent(30)) host.disk.save(*host.saving);
+  if (chance.percent(30) && host.saving) host.disk.save(*host.saving);
   host.writing.reset();
   host.saving.reset();
   host.process.kill();
@@ -78,10 +79,10 @@ void Group::mend_network() {
   for (Host& host : hosts_) host.cut_to.assign(size(), false);
 }
 
-Micros Group::arrival(Member from, Member to) {
-  if (world_.percent(weather_.stragglers)) return world_.now() + world_.spread(weather_.delay, 2 * kSecond);
+Micros Group::arrival(Member from, Member to, Chance& chance) {
+  if (chance.percent(weather_.stragglers)) return world_.now() + chance.spread(weather_.delay, 2 * kSecond);
   Micros& last = hosts_[from].last_arrival[to];
-  return last = std::max(last, world_.now() + world_.between(weather_.delay / 2, weather_.delay));
+  return last = std::max(last, world_.now() + chance.between(weather_.delay / 2, weather_.delay));
 }
 
 void Group::turn(Member member) {
@@ -95,9 +96,10 @@ void Group::turn(Member member) {
           [&peer = hosts_[message.to], bytes = message.bytes] { peer.replica->receive(*bytes, peer.process.now()); });
   }
   for (const auto& [to, bytes, is_bulk] : output.spare_heartbeats) {
-    if (!carries_spare_heartbeats || host.cut_to[to] || world_.percent(weather_.loss)) continue;
-    const Micros longest = world_.percent(weather_.stragglers) ? 2 * kSecond : 2 * weather_.delay;
-    world_.at(world_.now() + world_.between(weather_.delay / 2, longest), [&peer = hosts_[to], bytes = bytes] {
+    Chance chance = world_.noise_for("spare heartbeat", member * size() + to);
+    if (!carries_spare_heartbeats || host.cut_to[to] || chance.percent(weather_.loss)) continue;
+    const Micros longest = chance.percent(weather_.stragglers) ? 2 * kSecond : 2 * weather_.delay;
+    world_.at(world_.now() + chance.between(weather_.delay / 2, longest), [&peer = hosts_[to], bytes = bytes] {
       peer.process.give([&peer, bytes] { peer.replica->receive(*bytes, peer.process.now()); });
     });
   }
@@ -114,7 +116,7 @@ void Group::start_writes(Host& host, replica::Output& output) {
   if (output.log_write) {
     world_.require(!host.writing && !(output.log_write->join && host.saving), "writes overlap");
     host.writing = std::move(output.log_write);
-    host.written_at = world_.now() + world_.between(host.sync_time / 2, host.sync_time);
+    host.written_at = world_.now() + host.process.noise_for("sync").between(host.sync_time / 2, host.sync_time);
     host.process.give_after(host.written_at - world_.now(), [&host] {
       host.disk.write(*std::exchange(host.writing, std::nullopt));
       host.replica->log_written(host.process.now());
@@ -123,14 +125,15 @@ void Group::start_writes(Host& host, replica::Output& output) {
   if (output.snapshot_write) {
     world_.require(!host.saving, "snapshots overlap");
     host.saving = std::move(output.snapshot_write);
-    host.process.give_after(host.sync_time + world_.spread(100, 30 * kMillisecond), [&host] {
+    const Micros takes = host.sync_time + host.process.noise_for("save").spread(100, 30 * kMillisecond);
+    host.process.give_after(takes, [&host] {
       host.disk.save(*std::exchange(host.saving, std::nullopt));
       host.replica->snapshot_written(host.process.now());
     });
   }
   if (output.snapshot_read) {
     const replica::Snapshot found = host.snapshot_decayed ? replica::Snapshot{} : host.disk.snapshot();
-    host.process.give_after(host.sync_time + world_.spread(100, 10 * kMillisecond),
+    host.process.give_after(host.sync_time + host.process.noise_for("load").spread(100, 10 * kMillisecond),
                             [&host, found] { host.replica->snapshot_read(found, host.process.now()); });
   }
 }

@@ -85,9 +85,10 @@ class Group {
   // Carries something from one member's process to another's, in the present weather.
   template <class Input>
   void carry(Member from, Member to, const Input& input) {
-    if (hosts_[from].cut_to[to] || world_.percent(weather_.loss)) return;
-    for (int copies = world_.percent(weather_.repeats) ? 2 : 1; copies > 0; --copies) {
-      world_.at(arrival(from, to), [this, to, input] { hosts_[to].process.give(input); });
+    Chance chance = world_.noise_for("message", from * size() + to);
+    if (hosts_[from].cut_to[to] || chance.percent(weather_.loss)) return;
+    for (int copies = chance.percent(weather_.repeats) ? 2 : 1; copies > 0; --copies) {
+      world_.at(arrival(from, to, chance), [this, to, input] { hosts_[to].process.give(input); });
     }
   }
 
@@ -99,7 +100,7 @@ class Group {
     std::map<replica::Term, std::pair<Member, std::uint64_t>> leaders;
   };
 
-  Micros arrival(Member from, Member to);
+  Micros arrival(Member from, Member to, Chance& chance);
   void turn(Member member);
   void start_writes(Host& host, replica::Output& output);
   void check(Member member, const replica::Entry& entry);

@@ -13,6 +13,7 @@ Havoc::Havoc(World& world, Group& group)
 }
 
 void Havoc::strike(Harm harm) {
+  const World::Aside aside(world_);
   constexpr std::array kByHarm = {&Havoc::crash_one, &Havoc::crash_in_turn, &Havoc::crash_all, &Havoc::pause,
                                   &Havoc::isolate,   &Havoc::cut_one_way,   &Havoc::split,     &Havoc::foul_weather,
                                   &Havoc::slow_disk, &Havoc::step_clock,    &Havoc::pause_all, &Havoc::lose_disk};
@@ -40,12 +41,12 @@ void Havoc::heal() {
 }
 
 Member Havoc::victim() {
-  const auto leader = group_.leader();
-  return leader && world_.percent(40) ? *leader : world_.below(group_.size());
+  const Member any = world_.below(group_.size());
+  return world_.percent(40) ? group_.leader().value_or(any) : any;
 }
 
 void Havoc::later(Micros delay, World::Action action) {
-  world_.after(delay, [this, action = std::move(action)] {
+  world_.cue_after(delay, [this, action = std::move(action)] {
     if (!healed_) action();
   });
 }
@@ -59,6 +60,7 @@ void Havoc::restart(Member member, Micros delay) {
 }
 
 void Havoc::tamper(Member member) {
+  const World::Aside aside(world_);
   std::uint32_t others = 0;
   for (Member other = 0; other < group_.size(); ++other) others += other != member && group_[other].lost_data ? 1 : 0;
   if (others >= group_.size() / 2) return;

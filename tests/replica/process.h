@@ -20,6 +20,7 @@ class Process {
   [[nodiscard]] bool running() const { return up_ && !paused_; }
   [[nodiscard]] std::uint64_t life() const { return life_; }
   [[nodiscard]] Micros now() const { return world_.now() + offset_; }
+  [[nodiscard]] Chance noise_for(std::string_view purpose) const { return world_.noise_for(purpose, subject_); }
 
   void start() {
     up_ = true;
@@ -53,7 +54,7 @@ class Process {
     if (!up_) return;
     if (paused_) return backlog_.emplace_back(std::move(input)), void();
     input();
-    wake(world_.between(0, 30));
+    wake(noise_for("wake").between(0, 30));
   }
   // An input for this life only.
   template <class Input>
@@ -78,6 +79,7 @@ class Process {
  private:
   World& world_;
   World::Action turn_;
+  std::uint64_t subject_ = world_.new_subject();
   bool up_ = false;
   bool paused_ = false;
   std::uint64_t life_ = 0;

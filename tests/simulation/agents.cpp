@@ -101,7 +101,8 @@ void Agents::carry(std::size_t from, const std::string& to, Arrive arrive) {
   };
   const auto found = impairments_.find({hosts_[from].node, neighbour.node});
   if (found == impairments_.end()) return reach();
-  if (world_.below(1'000'000) >= found->second.loss * 1e6) world_.after(found->second.delay_us, std::move(reach));
+  Chance chance = world_.noise_for("datagram", from * hosts_.size() + std::stoul(to));
+  if (chance.below(1'000'000) >= found->second.loss * 1e6) world_.after(found->second.delay_us, std::move(reach));
 }
 
 void Agents::kill(Host& host, bool closes_socket) {
@@ -196,7 +197,7 @@ void Agents::impair(const Host& from, const Host& to, const Impairment& impairme
 void Agents::arrive(Host& host, std::size_t from, std::string bytes) {
   if (host.socket.size() == kSocketDatagrams) return;
   host.socket.emplace_back(from, world_.now(), std::move(bytes));
-  if (host.core->listens()) host.process.wake(world_.between(50, 300));
+  if (host.core->listens()) host.process.wake(host.process.noise_for("listen").between(50, 300));
 }
 
 std::string Agents::mismatch(const ledger::Tables& tables) const {

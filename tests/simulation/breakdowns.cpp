@@ -112,12 +112,17 @@ void Breakdowns::strike_for_good(std::optional<NodeIndex> edge) {
 }
 
 void Breakdowns::strike(Kind kind, const Holding* aim, Micros lasts) {
+  const World::Aside aside(world_);
   mend_after(is_of_a_program(kind) ? sicken(kind, aim) : strike_part(kind, aim), lasts);
 }
 
-void Breakdowns::strike(Kind kind, const Program& program, Micros lasts) { mend_after(sicken(kind, program), lasts); }
+void Breakdowns::strike(Kind kind, const Program& program, Micros lasts) {
+  const World::Aside aside(world_);
+  mend_after(sicken(kind, program), lasts);
+}
 
 void Breakdowns::cut_off_hall(NodeIndex cell, Micros lasts) {
+  const World::Aside aside(world_);
   mix_.note(Feature::hall_cut_off);
   for (NodeIndex node = switch_of(cell); node < switch_of(cell + 1); ++node) {
     if (has_own_agent(*plant_, node)) mend_after(inflict(Kind::cut_management, node), lasts);
@@ -125,7 +130,7 @@ void Breakdowns::cut_off_hall(NodeIndex cell, Micros lasts) {
 }
 
 void Breakdowns::mend_after(Breakdown* breakdown, Micros lasts) {
-  if (breakdown != nullptr) world_.after(lasts, [this, breakdown] { mend(*breakdown); });
+  if (breakdown != nullptr) world_.cue_after(lasts, [this, breakdown] { mend(*breakdown); });
 }
 
 Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
@@ -138,7 +143,7 @@ Breakdowns::Breakdown* Breakdowns::strike_part(Kind kind, const Holding* aim) {
     return plant_->nodes()[index_of_part(part)].kind != (of_an_edge ? NodeKind::edge : NodeKind::network_switch);
   });
   const NodeIndex cell = world_.below(cells_of(*plant_));
-  std::uint32_t index = !parts.empty() ? index_of_part(world_.any_of(parts))
+  std::uint32_t index = !parts.empty() ? index_of_part(world_.any_by_name(parts))
                         : of_a_link    ? world_.below(plant_->links().size())
                                        : std::uint32_t{of_an_edge ? edge_of(cell) : switch_of(cell)};
   if (!of_a_link) index = victim_near(index, kind);
@@ -174,7 +179,8 @@ Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Holding* aim) {
   }
   const auto is_aside = [&](const Program& program) { return aim != nullptr && !calls(*plant_, *aim, program); };
   if (!std::ranges::all_of(programs, is_aside)) std::erase_if(programs, is_aside);
-  return programs.empty() ? nullptr : sicken(kind, world_.any_of(programs));
+  const auto name_of = [](const Program& program) { return program.node + program.name; };
+  return programs.empty() ? nullptr : sicken(kind, world_.any_by_name(programs, name_of));
 }
 
 Breakdowns::Breakdown* Breakdowns::sicken(Kind kind, const Program& program) {

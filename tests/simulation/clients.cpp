@@ -40,11 +40,19 @@ void Clients::admit_steady_chains(int count, const std::function<void(Spec&)>& a
 
 // Most requests come in a burst, so that they race.
 void Clients::rage(Micros mean_gap) {
-  world_.after(world_.between(0, 2 * mean_gap), [this, mean_gap] {
+  world_.cue_after(world_.between(0, 2 * mean_gap), [this, mean_gap] {
     if (stopped_) return;
-    for (Micros left = world_.spread(1, 12); left > 0; --left) attempt(begin(random_request()));
+    for (Micros left = world_.spread(1, 12); left > 0; --left) {
+      const World::Aside aside(world_);
+      attempt(begin(random_request()));
+    }
     rage(mean_gap);
   });
+}
+
+void Clients::send(ledger::Command command) {
+  const World::Aside aside(world_);
+  attempt(begin(Write{std::move(command)}));
 }
 
 void Clients::change_plant() {
@@ -78,10 +86,10 @@ void Clients::attempt(Call& call) {
     if (!call.has_key) call.given_up = true;
   });
   if (!call.has_key) return;
-  world_.after(world_.percent(5) ? world_.spread(10, 1000) : world_.between(200 * kMillisecond, kSecond),
-               [this, &call] {
-                 if (!call.answer && !call.given_up) attempt(call);
-               });
+  world_.cue_after(world_.percent(5) ? world_.spread(10, 1000) : world_.between(200 * kMillisecond, kSecond),
+                   [this, &call] {
+                     if (!call.answer && !call.given_up) attempt(call);
+                   });
 }
 
 void Clients::hear(Call& call, const Reply& reply) {
@@ -194,6 +202,7 @@ void Clients::require_refusals_stood() const {
 }
 
 Reply Clients::ask(const ledger::Command& command, bool wait_running) {
+  const World::Aside aside(world_);
   Call& call = begin(Write{command, false, wait_running});
   attempt(call);
   world_.require(world_.run_until(2 * kSecond, [&] { return call.answer.has_value(); }), "no answer after healing");

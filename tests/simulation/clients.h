@@ -27,7 +27,7 @@ class Clients {
   // A time of day of its own, at the start of a hyperperiod that is at least so far ahead.
   Instant instant_in(Micros delay);
   // Asks any controller, and does not wait for the answer.
-  void send(ledger::Command command) { attempt(begin(controller::Write{std::move(command)})); }
+  void send(ledger::Command command);
   // No new request is made. Those with a key go on until they have an answer.
   void stop() { stopped_ = true; }
   // What some request that has no answer asks for, or nothing.
@@ -50,6 +50,7 @@ class Clients {
   };
 
   [[nodiscard]] NodeIndex cells() const { return cells_of(*record_.tables().plant); }
+  std::string new_id();
   std::string some_id();
   std::optional<Revision> some_condition(const std::string& id);
   ledger::Put put(const std::string& id);
@@ -78,6 +79,7 @@ class Clients {
   Outages& outages_;
   std::deque<Call> calls_;
   std::vector<std::string> ids_;
+  std::uint32_t requests_ = 0;  // that `rage` has drawn
   std::uint32_t serials_ = 0;
   std::vector<Instant> instants_;
   std::vector<ledger::Token> tokens_;  // all of one name, oldest first

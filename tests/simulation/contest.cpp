@@ -77,10 +77,11 @@ void Contest::strike() {
     contender.touched =
         is_on(*record_.tables().plant, *record_.status_at(contender.spec->id, record_.revision()), kDoomed);
   if (has_tenant_)
-    world_.after(world_.between(0, kSecond), [this] { clients_.send({ledger::Decide{{ledger::Retire{"tenant"}}}}); });
+    world_.cue_after(world_.between(0, kSecond),
+                     [this] { clients_.send({ledger::Decide{{ledger::Retire{"tenant"}}}}); });
   if (world_.percent(75)) {
-    world_.after(world_.spread(30 * kMillisecond, 200 * kMillisecond),
-                 [this, until = world_.now() + kSecond] { send_newcomers(until); });
+    world_.cue_after(world_.spread(30 * kMillisecond, 200 * kMillisecond),
+                     [this, until = world_.now() + kSecond] { send_newcomers(until); });
   }
   world_.after(kJudgedAfter, [this] { count_winners(); });
 }
@@ -91,7 +92,7 @@ void Contest::send_newcomers(Micros until) {
   spec.id = fmt::format("newcomer{}", serial_of(spec));
   clients_.send({ledger::Decide{{ledger::Put{std::make_shared<const Spec>(std::move(spec))}}}});
   world_.count("newcomers in contests");
-  world_.after(world_.spread(2 * kMillisecond, 200 * kMillisecond), [this, until] { send_newcomers(until); });
+  world_.cue_after(world_.spread(2 * kMillisecond, 200 * kMillisecond), [this, until] { send_newcomers(until); });
 }
 
 void Contest::on_revision(const ledger::StatusChange& change) {

@@ -41,7 +41,8 @@ void Controllers::boot(Member member) {
   shells_[member].outlet = feed::Outlet({}, least_hold_);
   shells_[member].powered = true;
   for (OnFrame& on_frame : std::exchange(shells_[member].half_open, {}))
-    world_.after(world_.between(kHop, kRetransmit), [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
+    world_.after(world_.noise_for("reset", member).between(kHop, kRetransmit),
+                 [on_frame = std::move(on_frame)] { on_frame(std::nullopt); });
   std::vector<Planner>& planners = shells_[member].planners;
   for (const job_pool::Lane lane : job_pool::lanes_of_workers(settings.workers))
     planners.push_back({job_pool::Worker(planners.size()), lane});
@@ -51,7 +52,7 @@ void Controllers::crash(Member member) {
   const Shell shell = std::exchange(shells_[member], {});
   count(shell.core->counters());
   for (const auto& [id, on_reply] : shell.calls) world_.after(kHop, [on_reply = on_reply] { on_reply(std::nullopt); });
-  shells_[member].powered = world_.percent(50);
+  shells_[member].powered = world_.chance_for("power", member).percent(50);
   for (const auto& [id, on_frame] : shell.sessions) {
     if (shells_[member].powered) {
       world_.after(kHop, [on_frame = on_frame] { on_frame(std::nullopt); });
@@ -130,7 +131,7 @@ void Controllers::read_sockets(Member member) {
       if (!shell.handshakes.contains(id)) readable.push_back(id);
     }
     if (readable.empty()) return;
-    const auto socket = shell.unread.extract(world_.any_of(readable));
+    const auto socket = shell.unread.extract(process.noise_for("socket").any_of(readable));
     for (const Input& input : socket.mapped()) {
       if (shell.sessions.contains(socket.key())) process.give([&] { input(shell, process.now()); });
     }
@@ -205,7 +206,8 @@ void Controllers::turn(Member member) {
     });
   }
   if (outbox.compact) {
-    host.process.give_after(world_.spread(100, 20 * kMillisecond), [&host, compact = std::move(*outbox.compact)] {
+    const Micros takes = host.process.noise_for("compact").spread(100, 20 * kMillisecond);
+    host.process.give_after(takes, [&host, compact = std::move(*outbox.compact)] {
       host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::save_tables(*compact.view))));
     });
   }
@@ -245,7 +247,8 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
 void Controllers::make_tables(Member member, const feed::WelcomePtr& welcome) {
   Shell& shell = shells_[member];
   Process& process = group[member].process;
-  shell.tables_busy_until = std::max(shell.tables_busy_until, world_.now()) + world_.spread(20, slowest_plan_);
+  shell.tables_busy_until =
+      std::max(shell.tables_busy_until, world_.now()) + process.noise_for("table").spread(20, slowest_plan_);
   process.give_after(shell.tables_busy_until - world_.now(), [&shell, &process, order = feed::Order(welcome)] {
     shell.outlet.take({&order, 1}, host_time(process.now()));
   });
@@ -261,7 +264,7 @@ void Controllers::plan(Member member, std::uint32_t number, std::vector<job_pool
     if (!finished) continue;
     world_.count("jobs on planner threads");
     const Micros slowest = planner.lane == job_pool::Lane::background ? kSlowestInBackground : slowest_plan_;
-    finished->took = world_.spread(20, slowest);
+    finished->took = group[member].process.noise_for("job").spread(20, slowest);
     planner.busy_until = std::max(planner.busy_until, world_.now()) + finished->took;
     group[member].process.give_after(planner.busy_until - world_.now(), [this, member, job = std::move(*finished)] {
       shells_[member].core->on_planned(job, group[member].process.now());

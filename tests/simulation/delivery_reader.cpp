@@ -3,7 +3,7 @@
 namespace hollowmere::simulation {
 
 void DeliveryReader::read() {
-  world_.after(world_.spread(20 * kMillisecond, 600 * kMillisecond), [this] {
+  world_.cue_after(world_.spread(20 * kMillisecond, 600 * kMillisecond), [this] {
     if (stopped_) return;
     const Member member = world_.below(controllers_.group.size());
     controllers_.call(member, controller::ReadDelivery{.lasting = true},

@@ -22,23 +22,25 @@ void Drill::run(World::Action strike) {
   // A new leader keeps its agents for a while, and a controller that has restarted has none and knows of none.
   const Micros strike_at = world_.now() + world_.between(kAround, 4 * kSecond);
   if (world_.percent(30)) restart(world_.below(controllers_.group.size()), world_.spread(kMillisecond, kSecond));
-  world_.at(strike_at, std::move(strike));
+  world_.cue_at(strike_at, std::move(strike));
 
-  if (world_.percent(30)) world_.at(strike_at + world_.between(-kSecond, kSecond), [this] { clients_.change_plant(); });
+  if (world_.percent(30))
+    world_.cue_at(strike_at + world_.between(-kSecond, kSecond), [this] { clients_.change_plant(); });
 
   const std::uint32_t load = world_.below(10);
   const Micros standstill = load == 0 ? world_.between(100 * kMillisecond, kLongestStandstill) : 0;
   const Micros stalls = load == 1 ? world_.spread(10 * kMillisecond, 100 * kMillisecond) : 0;
   for (Agents::Host& host : agents_.hosts()) {
     // The whole machine stands still, with the last keep-alives unread.
-    if (standstill > 0) world_.at(strike_at + 1, [=, this, &host] { breakdowns_.stall(host, standstill); });
-    if (stalls > 0) world_.at(strike_at - kAround, [=, this, &host] { starve(host, stalls, strike_at + 2 * kSecond); });
+    if (standstill > 0) world_.cue_at(strike_at + 1, [=, this, &host] { breakdowns_.stall(host, standstill); });
+    if (stalls > 0)
+      world_.cue_at(strike_at - kAround, [=, this, &host] { starve(host, stalls, strike_at + 2 * kSecond); });
   }
   if (load < 2) world_.count(load == 0 ? "fault: agents' machine stalled" : "fault: agents starved");
 
   Micros harm_at = strike_at + world_.between(-kAround, kAround);
   for (Member left = standstill > kLongestWithHarm ? 0 : controllers_.group.size() / 2; left > 0; --left) {
-    world_.at(harm_at, [this] { harm_a_controller(); });
+    world_.cue_at(harm_at, [this] { harm_a_controller(); });
     if (world_.percent(30)) break;
     if (world_.percent(70)) harm_at = strike_at + world_.between(-kAround, kAround);
   }
@@ -54,10 +56,10 @@ void Drill::run(World::Action strike) {
 
 void Drill::run_rolling() {
   const Micros strike_at = world_.now() + world_.between(kAround, 4 * kSecond);
-  world_.at(strike_at, [this] { breakdowns_.strike_for_good(); });
+  world_.cue_at(strike_at, [this] { breakdowns_.strike_for_good(); });
   const Micros longest = world_.between(2 * kShortestSilence, 4 * kShortestSilence);
   for (Member left = controllers_.group.size() / 2; left > 0; --left)
-    world_.at(strike_at - world_.between(0, kAround), [=, this] { roll(longest, strike_at + 2 * kSecond); });
+    world_.cue_at(strike_at - world_.between(0, kAround), [=, this] { roll(longest, strike_at + 2 * kSecond); });
   world_.run_for(strike_at + 3 * kSecond + longest - world_.now());
   world_.count("longest repair in ms", breakdowns_.took() / kMillisecond);
   if (breakdowns_.took() > 0)
@@ -72,8 +74,9 @@ void Drill::roll(Micros longest, Micros until) {
   harmed_.push_back(member);
   const Micros duration = world_.between(kShortestSilence, longest);
   (this->*world_.any_of(std::array{&Drill::restart, &Drill::pause, &Drill::cut_from_agents}))(member, duration);
-  world_.after(duration + 1, [=, this] {
-    once_caught_up(member, [=, this] {
+  world_.cue_after(duration + 1, [=, this] {
+    once_caught_up(member, [=, this, chance = Chance(world_.bits())] {
+      const World::Aside aside(world_, chance);
       std::erase(harmed_, member);
       roll(longest, until);
     });
@@ -107,7 +110,7 @@ void Drill::harm_a_controller() {
 void Drill::restart(Member member, Micros down_for) {
   world_.count("fault: crash");
   controllers_.group.crash(member);
-  world_.after(down_for, [this, member] { controllers_.group.start(member); });
+  world_.cue_after(down_for, [this, member] { controllers_.group.start(member); });
 }
 
 void Drill::pause(Member member, Micros duration) {
@@ -141,8 +144,8 @@ void Drill::starve(Agents::Host& host, Micros longest, Micros until) {
   if (world_.now() >= until) return;
   const Micros stall = world_.between(0, longest);
   breakdowns_.stall(host, stall);
-  world_.after(stall + world_.spread(kMillisecond, 30 * kMillisecond),
-               [=, this, &host] { starve(host, longest, until); });
+  world_.cue_after(stall + world_.spread(kMillisecond, 30 * kMillisecond),
+                   [=, this, &host] { starve(host, longest, until); });
 }
 
 }  // namespace hollowmere::simulation

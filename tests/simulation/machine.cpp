@@ -35,7 +35,7 @@ void Machine::obey(const std::vector<carrier::Order>& orders) {
 
 void Machine::on_parcel(std::string from, std::string parcel) {
   if (parcels_.size() < kSocketParcels) parcels_.emplace_back(std::move(from), process_.now(), std::move(parcel));
-  wake(process_.now() + world_.between(20, 100));
+  wake(process_.now() + process_.noise_for("parcel").between(20, 100));
 }
 
 void Machine::on_program(const Program& program) {
@@ -101,10 +101,10 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     stuck_at_.emplace(latest + micros(timers::kHungAfter), program);
 
   const bool is_source = program.role == Role::source;
-  const Micros run_time = is_source && programs_.source_answers_after_us
-                              ? micros(batch[0].instance.release) - now + *programs_.source_answers_after_us
+  const Micros lead = micros(batch[0].instance.release) - now;
+  const Micros run_time = is_source && programs_.source_answers_after_us ? lead + *programs_.source_answers_after_us
                           : is_source
-                              ? world_.between(0, std::max<Micros>(0, micros(batch[0].instance.release) - now) / 2)
+                              ? world_.noise_for("source", program.name).between(0, std::max<Micros>(0, lead) / 2)
                               : run_time_of(program.name, batch.size());
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
                     : is_source                                                  ? now + run_time
@@ -169,7 +169,8 @@ void Machine::run() {
     const Program& program = dies_at_.begin()->second;
     if (ready(program) == 0) continue;
     set_ready(program, ready(program) - 1);
-    back_at_.emplace(now + world_.spread(10 * kMillisecond, 400 * kMillisecond), program);
+    back_at_.emplace(now + world_.chance_for("restart", program.name).spread(10 * kMillisecond, 400 * kMillisecond),
+                     program);
   }
   for (; !back_at_.empty() && back_at_.begin()->first <= now; back_at_.erase(back_at_.begin()))
     set_ready(back_at_.begin()->second, ready(back_at_.begin()->second) + 1);

@@ -176,7 +176,8 @@ void Programs::work(const Program& program, const attachment::Turn& turn, attach
   }
   makers_.try_emplace(mark.trail, program.role == Role::source ? program.node : program.name);
   const States::Past past = states.work(program.name, turn, pasts, done);
-  done.output = Buffer(world_.percent(20) ? turn.output_bytes : sizeof mark + (past == 0 ? 0 : sizeof past));
+  const bool is_full = world_.noise_for("output", instance.chain).percent(20);
+  done.output = Buffer(is_full ? turn.output_bytes : sizeof mark + (past == 0 ? 0 : sizeof past));
   std::memcpy(done.output.data(), &mark, sizeof mark);
   if (done.output.size() >= sizeof mark + sizeof past)
     std::memcpy(done.output.data() + sizeof mark, &past, sizeof past);

@@ -1,6 +1,7 @@
 // What the clients ask for.
 
 #include <array>
+#include <span>
 
 #include "admission/plant_change.h"
 #include "admission/rebalance.h"
@@ -24,19 +25,29 @@ Spec Clients::random_spec(std::string id) {
 }
 
 SpecPtr Clients::edited_spec(const Spec& spec) {
+  const World::Aside aside(world_);
   const SpecPtr edited = simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
   return mix_.state_seed ? std::make_shared<const Spec>(with_states(*record_.tables().plant, *edited, *mix_.state_seed))
                          : edited;
 }
 
+// It is named after its request, so an id more or less leaves the later ones as they were.
+std::string Clients::new_id() {
+  const std::string first = fmt::format("c{}", requests_);
+  std::string id = first;
+  for (char letter = 'b'; std::ranges::count(ids_, id) > 0; ++letter) id = first + letter;
+  return ids_.emplace_back(std::move(id));
+}
+
 // Two ids are hot. The others are mostly recent ones, and so alive.
 std::string Clients::some_id() {
+  const World::Aside aside(world_);
   // A scene keeps its steady chains to itself.
   if (const std::vector<ChainPtr> chains = record_.tables().sorted_chains();
-      mix_.has_any(kShapes) && !chains.empty() && world_.percent(50))
-    return world_.any_of(chains)->id();
-  if (ids_.empty() || world_.percent(25)) return fmt::format("hot{}", world_.below(2));
-  return ids_[ids_.size() - 1 - world_.below(std::min<std::size_t>(ids_.size(), 25))];
+      world_.percent(50) && mix_.has_any(kShapes) && !chains.empty())
+    return world_.any_by_name(chains, &Chain::id)->id();
+  if (world_.percent(25) || ids_.empty()) return fmt::format("hot{}", world_.below(2));
+  return world_.any_by_name(std::span(ids_).last(std::min<std::size_t>(ids_.size(), 25)));
 }
 
 std::optional<Revision> Clients::some_condition(const std::string& id) {
@@ -47,6 +58,7 @@ std::optional<Revision> Clients::some_condition(const std::string& id) {
 }
 
 ledger::Put Clients::put(const std::string& id) {
+  const World::Aside aside(world_);
   const ChainPtr known = world_.percent(65) ? record_.status_at(id, record_.revision()) : nullptr;
   ledger::Put put{known ? edited_spec(*known->spec) : std::make_shared<const Spec>(random_spec(id)), some_condition(id),
                   mix_.percent(Feature::interrupt, 15)};
@@ -59,13 +71,14 @@ ledger::Command Clients::changeover() {
   const bool large = world_.percent(10);  // enough to be planned in the background
   std::set<std::string> named;
   for (std::uint32_t left = large ? 20 : 2 + world_.below(5); left > 0; --left) {
+    const World::Aside aside(world_);
     const std::string id = some_id();
     if (!named.insert(id).second) continue;
-    const bool retires = record_.status_at(id, record_.revision()) && world_.percent(60);
+    const bool retires = world_.percent(60) && record_.status_at(id, record_.revision());
     if (retires) decide.steps.emplace_back(ledger::Retire{id});
     if (retires && mix_.percent(Feature::successor, 50)) {
       Spec successor = *edited_spec(*record_.status_at(id, record_.revision())->spec);
-      successor.id = *named.insert(ids_.emplace_back(fmt::format("c{}", ids_.size()))).first;
+      successor.id = *named.insert(new_id()).first;
       decide.steps.emplace_back(ledger::Put{std::make_shared<const Spec>(std::move(successor))});
       mix_.note(Feature::successor, id);
       continue;
@@ -97,8 +110,10 @@ ledger::Command Clients::timed_change() {
 // An operator cancels or commits it, or corrects it by sending all of its chains again.
 std::optional<ledger::Command> Clients::word_on_open_change() {
   const std::vector<ledger::ChangePtr> changes = record_.open_changes();
+  const World::Aside aside(world_);
   if (changes.empty()) return std::nullopt;
-  const ledger::Change& change = *world_.any_of(changes);
+  const auto first_chain = [](const ledger::ChangePtr& one) { return one->chains.empty() ? "" : one->chains.front(); };
+  const ledger::Change& change = *world_.any_by_name(changes, first_chain);
   if (mix_.percent(Feature::commit, change.state == ChangeState::trial ? 30 : 2)) return {{ledger::Commit{change.id}}};
   if (mix_.percent(Feature::cancel, 8)) return {{ledger::Cancel{.change = change.id}}};
   if (!mix_.has_any(kShapes) || !mix_.percent(Feature::changeover, 4)) return std::nullopt;
@@ -159,6 +174,8 @@ std::optional<ledger::Command> Clients::rare_command() {
 }
 
 controller::Request Clients::random_request() {
+  const World::Aside aside(world_);
+  ++requests_;
   if (const auto command = rare_command()) return controller::Write{*command};
   const std::uint32_t draw = world_.below(100);
   if (draw < 10) return controller::ReadChain{some_id()};
@@ -174,7 +191,7 @@ controller::Request Clients::random_request() {
     write.command = {ledger::Decide{{ledger::Retire{id, some_condition(id)}}}};
   } else {
     const bool moves = mix_.percent(Feature::move, 70);
-    write.command = {ledger::Decide{{put(moves ? some_id() : ids_.emplace_back(fmt::format("c{}", ids_.size())))}}};
+    write.command = {ledger::Decide{{put(moves ? some_id() : new_id())}}};
     write.dry_run = world_.percent(3);
     write.wait_running = world_.percent(10);
   }

@@ -82,6 +82,8 @@ class Run {
   }
 
   void heal() {
+    const World::Aside aside(world_, world_.chance_for("healing"));
+    const bool waits_for_healing = world_.percent(50);
     clients_.stop();
     delivery_reader_.stop();
     storm_.end();
@@ -95,12 +97,13 @@ class Run {
     await(15 * kSecond, "healing");
     controllers_.require_equal_ledgers();
     require_readmitted();
-    if (world_.percent(50)) require_healing_to_end();
+    if (waits_for_healing) require_healing_to_end();
     clients_.cancel_distant_changes();
   }
 
   // With everything retired, the plant must be as good as new.
   void make_progress() {
+    const World::Aside aside(world_, world_.chance_for("progress"));
     ledger::SetMode open;
     for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
       if (plant_->has_part(part)) open.parts.push_back(part);
@@ -130,6 +133,7 @@ class Run {
 
   // The agents run on with the old history's grants, and the other controllers return with its data.
   void restore() {
+    const World::Aside aside(world_, world_.chance_for("restore"));
     world_.count("restores from a backup");
     Group& group = controllers_.group;
     for (Member member = 0; member < members_; ++member) group.crash(member);
@@ -321,6 +325,7 @@ Layout plant_for(World& world, const Mix& mix, Kind kind) {
 
 Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choice& choice,
                      const std::filesystem::path& keep_log_as) {
+  world.keeps_its_scene = true;
   const Features features = kind == Kind::mix ? draw_features(world) : features_of(world, kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
   mix.state_seed = choice.state_seed;

@@ -33,7 +33,8 @@ void play_attrition(const Scene& scene) {
   for (const Kind kind : {Kind::process_dies, Kind::process_dies, Kind::program_dies, Kind::program_dies}) {
     world.run_for(world.between(100 * kMillisecond, kSecond));
     const std::vector<ChainPtr> chains = scene.steady_chains();
-    if (!chains.empty()) scene.breakdowns.strike(kind, &world.any_of(world.any_of(chains)->grants), kLongAfter);
+    if (!chains.empty())
+      scene.breakdowns.strike(kind, &world.any_of(world.any_by_name(chains, &Chain::id)->grants), kLongAfter);
   }
   world.run_for(1'500 * kMillisecond);
 }

@@ -27,7 +27,7 @@ void play_clock_step(const Scene& scene) {
     world.count("steps of an agent's clock around a restart of one controller");
     const Member member = world.below(group.size());
     group.crash(member);
-    world.after(down_for, [&group, member] { group.start(member); });
+    world.cue_after(down_for, [&group, member] { group.start(member); });
   }
   world.run_for(world.spread(1, down_for + 2 * kSecond));
   scene.breakdowns.step_clock(world.any_of(scene.agents.hosts()).node);

@@ -18,6 +18,7 @@ class Haste {
   explicit Haste(const Scene& scene) : scene_(scene), world_(scene.world) {}
 
   void play() {
+    const World::Aside aside(world_);
     if (world_.percent(8)) set_times();
     for (Micros left = world_.between(1, 3); left > 0; --left) {
       if (world_.percent(5)) delay_the_news();
@@ -34,16 +35,20 @@ class Haste {
  private:
   // Mostly of a protected chain that is changing. Null if there is none.
   const Holding* any_grant() {
-    std::vector<const Holding*> grants;
+    const World::Aside aside(world_);
+    using Lot = std::pair<std::string, const Holding*>;
+    std::vector<Lot> lots;
     for (const ChainPtr& chain : scene_.record.tables().sorted_chains()) {
       const bool is_changing = chain->changed_us + kLongestPause > scene_.record.plant_now();
       const std::size_t weight = !is_changing ? 1 : chain->spec->protection == Protection::none ? 5 : 25;
-      for (const Holding& holding : chain->grants) grants.insert(grants.end(), weight, &holding);
+      for (std::size_t lot = 0; lot < weight * chain->grants.size(); ++lot)
+        lots.emplace_back(fmt::format("{} {}", chain->id(), lot), &chain->grants[lot / weight]);
     }
-    return grants.empty() ? nullptr : world_.any_of(grants);
+    return lots.empty() ? nullptr : world_.any_by_name(lots, &Lot::first).second;
   }
 
   ledger::Step step_for(const std::string& id) {
+    const World::Aside aside(world_);
     const ChainPtr chain = scene_.status(id);
     if (!chain || chain->over()) return ledger::Put{std::make_shared<const Spec>(scene_.clients.random_spec(id))};
     return world_.percent(10) ? ledger::Step(ledger::Retire{id})
@@ -51,6 +56,7 @@ class Haste {
   }
 
   void change() {
+    const World::Aside aside(world_);
     for (const char* id : kIds) {
       if (world_.percent(50)) scene_.clients.send({ledger::Decide{{step_for(id)}}});
     }

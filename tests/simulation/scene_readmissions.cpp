@@ -56,7 +56,7 @@ void play_readmissions(const Scene& scene) {
 
   if (const std::vector<ChainPtr> running = scene.steady_chains(); !running.empty()) {
     const std::vector<ChainPtr> waiting = revoked_chains(scene);
-    scene.clients.ask({ledger::Decide{{ledger::Retire{world.any_of(running)->id()}}}});
+    scene.clients.ask({ledger::Decide{{ledger::Retire{world.any_by_name(running, &Chain::id)->id()}}}});
     require_by_priority(scene, waiting);
   }
   if (world.percent(30)) scene.crash_all_controllers(200 * kMillisecond);

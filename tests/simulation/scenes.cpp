@@ -34,7 +34,7 @@ void Scene::crash_all_controllers(Micros down_for) const {
   Group& group = controllers.group;
   for (Member member = 0; member < group.size(); ++member) {
     group.crash(member);
-    world.after(down_for + world.spread(1, 300 * kMillisecond), [&group, member] { group.start(member); });
+    world.cue_after(down_for + world.spread(1, 300 * kMillisecond), [&group, member] { group.start(member); });
   }
 }
 

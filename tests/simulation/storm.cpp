@@ -57,6 +57,7 @@ void Storm::rage() {
     again_and_again(world_.spread(150 * kMillisecond, 4 * kSecond), &Storm::harm_controllers);
   if (mix_.has(Feature::line_stopped)) again_and_again(2 * kSecond, &Storm::stop_a_line);
   programs_.on_new_end = [this](const attachment::Program& end) {
+    const World::Aside aside(world_, world_.chance_for("new end", end.node + end.name));
     if (!ended_ && mix_.has_any(kTroublesOfEnds) && world_.percent(10)) trouble_end(end);
   };
 }
@@ -99,38 +100,41 @@ void Storm::trouble_change(const Holding& next) {
 }
 
 void Storm::later(Micros delay, World::Action action) {
-  world_.after(delay, [this, action = std::move(action)] {
+  world_.cue_after(delay, [this, action = std::move(action)] {
     if (!ended_) action();
   });
 }
 
 void Storm::again_and_again(Micros mean_gap, void (Storm::*strike)()) {
   later(world_.between(0, 2 * mean_gap), [=, this] {
-    (this->*strike)();
     again_and_again(mean_gap, strike);
+    (this->*strike)();
   });
 }
 
 void Storm::plan_breakdown() {
   if (one_at_a_time_ && !breakdowns_.present().empty()) return;
-  if (!lies_in_wait_ && world_.percent(60)) return void(lies_in_wait_ = true);
+  if (world_.percent(60) && !lies_in_wait_) return void(lies_in_wait_ = true);
   lies_in_wait_ = false;
   std::vector<ChainPtr> chains = record_.tables().sorted_chains();
-  std::erase_if(chains, [&](const ChainPtr& chain) { return !is_worth_a_strike(*chain); });
-  break_down(chains.empty() ? "" : world_.any_of(chains)->id());
+  std::erase_if(chains, [&, key = world_.bits()](const ChainPtr& chain) { return !is_worth_a_strike(*chain, key); });
+  break_down(chains.empty() ? "" : world_.any_by_name(chains, &Chain::id)->id());
 }
 
 // Most is promised to a protected chain.
-bool Storm::is_worth_a_strike(const Chain& chain) {
-  return chain.duty && (chain.spec->protection != Protection::none || !mix_.percent(Feature::protection, 80));
+bool Storm::is_worth_a_strike(const Chain& chain, std::uint64_t key) const {
+  return chain.duty && (chain.spec->protection != Protection::none || !mix_.has(Feature::protection) ||
+                        !Chance(scramble(key, chain.id())).percent(80));
 }
 
 void Storm::on_revision(const ledger::StatusChange& change) {
   const Chain& chain = *change.after;
-  if (const std::vector<Holding> added = new_holdings(change);
-      !added.empty() && change.before && mix_.has_any(kTroublesOfTrials))
+  const std::vector<Holding> added = new_holdings(change);
+  if (added.empty()) return;
+  const World::Aside aside(world_, world_.chance_for("new grant", chain.id()));
+  if (change.before && mix_.has_any(kTroublesOfTrials))
     later(0, [this, next = added.front()] { trouble_change(next); });
-  if (!lies_in_wait_ || new_holdings(change).empty() || !is_worth_a_strike(chain)) return;
+  if (!lies_in_wait_ || !is_worth_a_strike(chain, world_.bits())) return;
   lies_in_wait_ = false;
   const Micros until_switch = chain.timed ? chain.next().at.plant_us - record_.plant_now() : 0;
   const Micros lead = world_.spread(5 * kMillisecond, kSecond);
@@ -142,14 +146,14 @@ void Storm::on_revision(const ledger::StatusChange& change) {
 
 void Storm::break_down(const std::string& id) {
   if (one_at_a_time_ && (!breakdowns_.present().empty() || world_.now() < waits_until_)) return;
-  const ChainPtr chain = record_.status_at(id, record_.revision());
-  const Holding* aim = !chain || chain->grants.empty() ? nullptr
-                       : world_.percent(50)            ? &chain->grants.front()
-                                                       : &world_.any_of(chain->grants);
-  breakdowns_.strike(Breakdowns::kind_of(mix_.any_of(kBreakdowns)), aim,
-                     world_.percent(50) ? kOutlastsThePromise : world_.spread(20 * kMillisecond, 4 * kSecond));
+  const Breakdowns::Kind kind = Breakdowns::kind_of(mix_.any_of(kBreakdowns));
+  const Micros lasts = world_.percent(50) ? kOutlastsThePromise : world_.spread(20 * kMillisecond, 4 * kSecond);
   if (mix_.has_any(kControllerFaults) && world_.percent(25))
     later(world_.spread(100, kSecond), [this] { harm_controllers(); });
+  const std::uint64_t place = world_.percent(50) ? 0 : world_.bits();
+  const ChainPtr chain = record_.status_at(id, record_.revision());
+  const Holding* aim = !chain || chain->grants.empty() ? nullptr : &chain->grants[place % chain->grants.size()];
+  breakdowns_.strike(kind, aim, lasts);
 }
 
 void Storm::harm_controllers() {

@@ -19,7 +19,7 @@ class Storm {
   void again_and_again(Micros mean_gap, void (Storm::*strike)());
   void later(Micros delay, World::Action action);
   void plan_breakdown();
-  bool is_worth_a_strike(const Chain& chain);
+  bool is_worth_a_strike(const Chain& chain, std::uint64_t key) const;
   void on_revision(const ledger::StatusChange& change);
   void break_down(const std::string& chain);
   void harm_controllers();
