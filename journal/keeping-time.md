@@ -4,7 +4,7 @@ Plant time was a host's monotonic clock plus an offset that the controllers corr
 
 | Rule | Bug |
 |---|---|
-| **Without a controller, an agent leans towards its neighbours.** At each tick it adds up the leads that its links' timestamps prove, and moves by that, but by no more than 1,000 ppm. | [N1575](bugs/n1575-clocks-drift-without-controllers.md) |
+| **Without a controller, an agent leans towards its neighbours.** At each tick it adds up the leads beyond 50 us that its links' timestamps prove ([N1991](bugs/n1991-clocks-lean-away-together.md)), and moves by that, but by no more than 1,000 ppm. | [N1575](bugs/n1575-clocks-drift-without-controllers.md) |
 | **Plant time follows a slew only gently.** Each process takes off what its monotonic clock gains on the raw one beyond 300 ppm. It gives that back at 300 ppm. | [N1592](bugs/n1592-slewed-clock.md) |
 
 A lead is proven when a keep-alive arrives before it was sent. So clocks that agree within a link's delay never move, and a slow link moves nothing. A link on which either end finds the other's clock at fault does not count.

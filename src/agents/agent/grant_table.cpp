@@ -74,7 +74,9 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
   if (is_new) {
     entry = {std::move(message)};
     entry.branches = protocol::branches_of(entry);
-    if (entry.holding.is_held || entry.holding.from_us != 0) entry.term = kNoTerm;
+    // One whose term is over must not pass for a running grant that has heard late of its end, and release once more.
+    if (entry.holding.is_held || entry.holding.from_us != 0 || !ordered_term(entry.holding).contains(now.plant))
+      entry.term = kNoTerm;
     load_programs(entry, now.local);
   } else {
     index(entry, false);

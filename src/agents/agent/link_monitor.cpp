@@ -179,9 +179,14 @@ void LinkMonitor::receive(PortIndex port, const protocol::Pulse& pulse, const da
 }
 
 Micros LinkMonitor::neighbours_lead_us(const Moment& now) const {
+  // A lead is known only some ticks later, so two clocks that lean towards each other overshoot by up to this much.
+  // Answering that too would keep all clocks swinging, and carry them away together.
+  constexpr Micros kOvershoot = 50;
   Micros sum_us = 0;
   for (const PortIndex port : active_) {
-    if (sessions_[port]) sum_us += std::clamp(sessions_[port]->certain_lead_us(shared_, now.local), -kSecond, kSecond);
+    if (!sessions_[port]) continue;
+    const Micros lead_us = std::clamp(sessions_[port]->certain_lead_us(shared_, now.local), -kSecond, kSecond);
+    sum_us += lead_us - std::clamp(lead_us, -kOvershoot, kOvershoot);
   }
   return sum_us;
 }

@@ -453,10 +453,16 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
   const bool has_shed =
       grants.size() < version.grants.size() &&
       (std::ranges::any_of(version.grants, &Grant::is_fallback, &Holding::grant) || has_twin(*version.spec));
+  const bool has_replaced_a_fallback = std::ranges::any_of(version.grants, [&](const Holding& was) {
+    const auto drains = [&](GrantId id) {
+      return std::ranges::any_of(grants, [&](const Holding& one) { return one.id == id && !stays(one); });
+    };
+    return was.grant->is_fallback() && stays(was) && drains(was.id) && !drains(was.twin);
+  });
   version.grants = std::move(grants);
   note_gap_of_draining(tables, version, version);
   // A fallback or a twin that it has let go may have held up a hand-over, or have counted as protection.
-  if (has_shed) settle_grants(tables, version, is_confirmed);
+  if (has_shed || has_replaced_a_fallback) settle_grants(tables, version, is_confirmed);
 }
 
 }  // namespace
