@@ -14,4 +14,5 @@ The sums fit the pauses.
 
 **Test.** `Frames.N1392*` failed without the fix.
 
-Twice a chain in a batch also counted one `no_grant` beside its `host_lag`, while single agents were held up for as much as 0.3 s. That is not traced.
+Twice a chain in a batch also counted one `no_grant` beside its `host_lag`, while single agents were held up for as much as 0.3 s. That is a true cause.
+A stall that lasts until the verdict gets its chain repaired, and the old grant is freed while late frames are still on it. `TracedSeeds.W17…` shows that no shorter stall costs a grant.

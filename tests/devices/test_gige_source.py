@@ -1,4 +1,5 @@
 """hollowmere-gige-source against Aravis's own fake camera."""
+import itertools
 import json
 import re
 import signal
@@ -86,10 +87,11 @@ class GigeSource(bench.Bench):
                 last = word["corner"]
 
     def with_times(self, words):
-        """A camera's first picture has no time if it comes in a stall of the machine, but the others have."""
+        """A camera's first pictures have no time if they come in a stall of the machine, but all later ones have."""
         good = [word for word in words if not word["cause"]]
-        timed = [word for word in good if word["taken_us"]]
+        timed = list(itertools.dropwhile(lambda word: not word["taken_us"], good))
         self.assertGreaterEqual(len(timed), len(good) - 2, words)
+        self.assertTrue(all(word["taken_us"] for word in timed), words)
         return timed
 
     def test_a_slower_camera_has_each_picture_sent_once_and_the_other_periods_skipped(self):
@@ -245,6 +247,7 @@ class GigeSource(bench.Bench):
         sent_us = {line["of"]: line["leader_sent"] for line in self.camera_log("leader_sent")}
         for word in words:
             self.assertLess(word["taken_us"] or 0, sent_us[word["exposed_us"]] + 250_000, word)
+        self.assertTrue(any(word["taken_us"] for word in words), "a picture that has not waited has its time")
 
     def test_n1709_the_sinks_hear_that_the_camera_was_stopped_before_a_longer_period(self):
         self.start_timed_camera()

@@ -321,13 +321,13 @@ class DoctoredHistories(ScriptedTest):
             self.script.call("PUT", "/v1/chains/b?make_room=true", 200, {**status, "moved": moved}, B, since)
             self.assert_breaks(*broken)
 
-    def test_an_edit_that_was_asked_for_during_a_false_alarm_may_move_it(self):
+    def test_w25_an_edit_that_was_asked_for_during_a_false_alarm_and_moves_it(self):
         edited = {**A, "priority": 9, "deadline_us": 40000}
         self.script.tell(A, "displaced", [0], reason="suspect", message="Why.")
         since = self.script.time + 0.5
         self.script.tell(A, "running", [0])
         self.script.call("PUT", "/v1/chains/a", 200, self.script.tell(edited, "running", [10]), edited, since)
-        self.assertNotIn("edits_keep_their_grants", self.broken_rules())
+        self.assertIn("edits_keep_their_grants", self.broken_rules())
 
     def test_an_edit_that_moves_a_chain(self):
         edited, since = {**A, "priority": 9, "deadline_us": 40000}, self.script.time + 0.5

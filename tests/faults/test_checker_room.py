@@ -25,17 +25,17 @@ class Room(ScriptedTest):
         status = self.script.tell(chain, "running", [], grants=[its_grant], changed={"by": "admin"})
         self.script.call("PUT", f"/v1/chains/{chain['id']}", 200, status, chain, since)
 
-    def tell(self, chain, state, *grants):
+    def tell(self, chain, state, *grants, **part):
         self.script.time -= 0.9
-        self.script.tell(chain, state, [], grants=list(grants), changed={"by": "cluster"},
+        self.script.tell(chain, state, [], grants=list(grants), changed={"by": "cluster"}, **part,
                          **(REASON if state in ("displaced", "revoked") else {}))
 
-    def displace(self, *chains):
+    def displace(self, *chains, **part):
         for slot, chain in enumerate(chains):
             self.admit(chain, by_the_racks(slot))
         self.script.fault("kill", 5, nodes=["rack-a"])
         for slot, chain in enumerate(chains):
-            self.tell(chain, "displaced", by_the_racks(slot))
+            self.tell(chain, "displaced", by_the_racks(slot), **part)
 
     def test_a_newcomer_that_takes_a_displaced_chains_room(self):
         for deadline_us, broken in [(LOST["deadline_us"], ["room"]), (50000, [])]:
@@ -46,14 +46,17 @@ class Room(ScriptedTest):
             self.tell(LOST, "revoked")
             self.assert_breaks(*broken)
 
-    def test_a_newcomer_may_take_it_while_the_chain_is_thought_to_run_again(self):
-        self.displace(LOST)
-        self.tell(LOST, "running", by_the_racks(0))
-        self.script.time -= 0.5
-        self.admit(TWIN, to_plc_1(20))
-        self.tell(LOST, "displaced", by_the_racks(0))
-        self.tell(LOST, "revoked")
-        self.assertNotIn("room_goes_to_the_right_chain", self.broken_rules())
+    def test_w19_a_newcomer_may_take_it_between_two_alarms_only_if_the_first_had_another_cause(self):
+        for part, is_thief in [({"link": "plc-1.east"}, False), ({"link": "rack-a.east"}, True),
+                               ({"node": "rack-a"}, True)]:
+            self.setUp()
+            self.displace(LOST, **part)
+            self.tell(LOST, "running", by_the_racks(0))
+            self.script.time -= 0.5
+            self.admit(TWIN, to_plc_1(20))
+            self.tell(LOST, "displaced", by_the_racks(0), node="rack-a")
+            self.tell(LOST, "revoked")
+            self.assertEqual("room_goes_to_the_right_chain" in self.broken_rules(), is_thief, part)
 
     def test_a_lower_priority_that_takes_it(self):
         for priority, broken in [(4, ["room"]), (5, [])]:

@@ -44,7 +44,8 @@ add_test(NAME simulation.promises
                  "changes that were superseded" "changes that were not ready for their time"
                  "changes committed by an operator" "frames held against the specs in force"
                  "tables resumed from a bookmark" "lists of misses held against the counts"
-                 "misses held against their program's answer" "misses held against what their sink heard")
+                 "misses held against their program's answer" "misses held against what their sink heard"
+                 "whole ledgers audited and loaded again")
 set_tests_properties(simulation.promises PROPERTIES PROCESSORS 8 TIMEOUT 1800)
 add_test(NAME simulation.two_seconds
          COMMAND simulation --drills --runs ${drills} --threads 4
@@ -119,6 +120,8 @@ add_long_seeds(passive 150 --passive
 add_long_seeds(passive_two_seconds 100 --passive --drills
                REACH "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
                      "fault: link_one_way" "chains revoked" "chains checked two seconds after their path failed")
+add_long_seeds(passive_states 40 --passive --states --with attached
+               REACH "results that went on with the state of the last" "frames that followed one of another host")
 add_long_seeds(passive_haste 40 --passive --haste REACH "gaps held against gap_us")
 add_long_seeds(passive_bad_links 40 --passive --bad-links
                REACH "chains that left a bad link" "fault: a hosted device or its cable")

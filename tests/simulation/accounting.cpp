@@ -104,7 +104,7 @@ class Accounting {
       const Micros until = sent.at + kLongestWait;
       const auto is_served = [&](const Sink& sink) {
         return has_word_of(heard[sink.node], sent) ||
-               excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late") ||
+               excuses(has_stand_in(log, heard[sink.node], sent), "a frame of a former camera that heard late (K11)") ||
                excuses(may_be_out_of_phase(sent) && has_heard_of_its_period(log, heard[sink.node], sent),
                        "a frame of a camera that was out of phase") ||
                was_sink_broken(sink.node, sent.at - kLongestWait, until) ||
@@ -130,7 +130,9 @@ class Accounting {
         return has_let_go(chain) || serves_all(chain.spec) ||
                std::ranges::any_of(chain.grants, serves_all, &Holding::spec);
       };
-      world_.require(was_over(from, sent.at) || had_status(from, until, is_settled),
+      world_.require(had_status(from, until, is_settled) ||
+                         excuses(was_over(sent.at, sent.at), "a frame of a chain that was over") ||
+                         excuses(was_over(from, sent.at), "a frame of a chain that had just been over (K11)"),
                      "a sink of {} never heard of frame {}, sent at {}", id_, sent.instance_us, sent.at);
     }
     world_.count("frames of attached sources accounted for", log.sent.size());

@@ -44,6 +44,8 @@ Agents::Agents(World& world, const Mix& mix, PlantPtr plant, Controllers& contro
       time_for_a_datagram_(mix.has(Feature::busy_agents) ? std::min(world.spread(50, 800), longest_read(*plant)) : 0),
       plant_(std::move(plant)),
       controllers_(controllers) {
+  if (time_for_a_datagram_ == longest_read(*plant_))
+    world.count("excused: runs whose busy agents were made quick enough for their keep-alives (W21)");
   for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
     if (plant_->is_passive(node) || plant_->is_hosted(node)) without_agents_.emplace_back(world, node, [] {});
     if (has_own_agent(*plant_, node))

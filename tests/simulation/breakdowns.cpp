@@ -393,7 +393,7 @@ void Breakdowns::note_overload(Agents::Host& host) {
       std::get<1>(host.socket.front()) + kLongestBacklog > world_.now())
     return;
   if (std::ranges::count(present_, &host, &Breakdown::host) == 0)
-    world_.count("excused: an agent that got more datagrams than it could read");
+    world_.count("excused: an agent that got more datagrams than it could read (K23)");
   stall(host, 0);
   world_.require(world_.now() - kPromise < healed_at_, "the overload of {} does not end by itself",
                  plant_->nodes()[host.node].id);

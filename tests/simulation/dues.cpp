@@ -2,6 +2,7 @@
 
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "simulation/record.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -67,14 +68,18 @@ void Dues::note(const World& world, const ledger::StatusChange& change) {
 // Each cycle between the two duties may count once, for whichever version has had its frame.
 void Dues::note_interlude(Account& account, const Chain& chain) const {
   std::map<std::pair<std::string, NodeIndex>, std::int64_t> most;  // a line's two sinks have rows of one name
-  for (const Holding& holding : chain.grants) {
-    const std::optional<Interlude> interlude = interlude_of(chain, holding);
-    if (!interlude) continue;
-    for (const Duty& duty : duties_of(duty_of(*holding.spec, holding.generation, interlude->from_us))) {
+  const auto allow = [&](const Spec& spec, Revision generation) {
+    for (const Duty& duty : duties_of(duty_of(spec, generation, chain.interlude->from_us))) {
       std::int64_t& cycles = most[{row_of(chain, duty.index, duty.sink), duty.sink}];
-      cycles = std::max(cycles, cycles_ended_by(duty, interlude->until_us) + 1);
+      cycles = std::max(cycles, cycles_ended_by(duty, chain.interlude->until_us) + 1);
     }
+  };
+  if (!chain.interlude) return;
+  for (const Holding& holding : chain.grants) {
+    if (interlude_of(chain, holding)) allow(*holding.spec, holding.generation);
   }
+  // If the change has taken its room, agents that have not heard so still carry the old version's frames.
+  if (waits_for_free_room(chain)) allow(*chain.leading().spec, chain.interlude->generation);
   for (const auto& [place, cycles] : most) account.in_interludes[place.first] += cycles;
 }
 

@@ -63,7 +63,8 @@ class MissRules {
     for (const Programs::Answer& answer : log_.answers) {
       if (answer.program.role != Role::sink && answer.program.node == plant_.nodes()[drop.hop.to].id &&
           answer.stage == (drop.stage ? *drop.stage + 1 : 0) && answer.instance_us >= drop.first_release_us &&
-          answer.instance_us <= drop.last_release_us && !is_repeated_too_late(answer))
+          answer.instance_us <= drop.last_release_us && (!drop.stage || answer.program.name == drop.program) &&
+          !is_repeated_too_late(answer))
         has_failed[answer.instance_us] |= answer.end != Cause::none && answer.end != Cause::nothing;
     }
     for (const auto& [instance_us, is_bad] : has_failed) {

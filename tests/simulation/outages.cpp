@@ -316,21 +316,23 @@ void Outages::review(Account& account) {
 // A source that is out of touch keeps to its last order, and the status names it meanwhile.
 void Outages::allow_for_unconfirmed(Account& account) {
   const Chain& chain = *account.status;
-  if (chain.unconfirmed.empty()) std::tie(account.diverges_from_us, account.is_forced) = std::pair(kNever, false);
+  if (chain.unconfirmed.empty()) account.diverges_from_us = kNever;
   if (account.diverges_from_us > record_.plant_now() + kLongestPeriod) return;
   // An agent leaves a controller that has stopped or lags, but that takes a while.
   const bool is_failing_over = world_.now() > account.diverged_at + kTimeToHear &&
                                world_.now() < account.diverged_at + kCatchUp &&
                                breakdowns_.controller_harmed_at() + kCatchUp > account.diverged_at;
   for (auto& [sink, outlet] : account.outlets) {
-    const auto is_missed = [&, node = sink](NodeIndex source) {
-      const auto is_aside = [&](const Sink& one) { return one.node == node && passes_by(*chain.spec, source, one); };
-      return (account.is_forced || is_failing_over || breakdowns_.last_in_touch(source, world_.now()) < world_.now()) &&
-             std::ranges::none_of(sinks_of(*chain.spec), is_aside);
-    };
-    if (std::ranges::any_of(chain.unconfirmed, is_missed))
-      outlet.allowed.push_back({world_.now(), world_.now() + 2 * kLongestPeriod + kWatchEvery, kAnyNumber,
-                                "cycles of a source that could not confirm its order"});
+    for (const NodeIndex source : chain.unconfirmed) {
+      const auto is_aside = [&, node = sink](const Sink& one) {
+        return one.node == node && passes_by(*chain.spec, source, one);
+      };
+      const bool is_cut_off = breakdowns_.last_in_touch(source, world_.now()) < world_.now();
+      const char* excuse = is_cut_off ? "cycles of a source that was out of touch, and kept its last order"
+                                      : "cycles of a source that heard late from a harmed controller (N1074)";
+      if ((is_cut_off || is_failing_over) && std::ranges::none_of(sinks_of(*chain.spec), is_aside))
+        outlet.allowed.push_back({world_.now(), world_.now() + 2 * kLongestPeriod + kWatchEvery, kAnyNumber, excuse});
+    }
   }
 }
 
@@ -437,7 +439,6 @@ void Outages::on_revision(const ledger::StatusChange& change) {
     account.diverges_from_us = std::min(account.diverges_from_us, *from_us);
     account.diverged_at = world_.now();
   }
-  account.is_forced |= action_of<ledger::Commit>(record_.cause()) != nullptr;
   update_cover(account, change);
   if (change.before && change.before->duty && change.before->duty != after.duty) account.duty_changed_at = world_.now();
   const bool is_new = !change.before || change.before->spec_revision != after.spec_revision;

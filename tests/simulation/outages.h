@@ -54,7 +54,6 @@ class Outages {
     Micros diverges_from_us = kNever;     // from then on its unconfirmed sources may send the wrong frames
     Micros diverged_at = 0;               // when they were last given such an order
     bool gave_up_room = false;            // to the changeover that retires it, and has had no place since
-    bool is_forced = false;               // an operator has committed its change without waiting for them
     std::map<NodeIndex, Outlet> outlets;  // of all its specs so far
   };
   // One chain's count in one life of an agent.

@@ -11,6 +11,7 @@ namespace hollowmere::simulation {
 namespace {
 
 constexpr std::size_t kMostRevisions = 1'000;  // of one chain
+constexpr std::size_t kEntriesBetweenReloads = 16;
 
 std::vector<std::uint32_t> serials_in(const ledger::Command* command) {
   std::vector<std::uint32_t> serials;
@@ -63,13 +64,28 @@ void Record::apply(const replica::Entry& entry) {
   world_.require(logged.plant_us <= world_.now() || time_was_bent(), "plant time has jumped to {}", logged.plant_us);
   // An entry may be old when it is first applied, so the least lag is the true one.
   if (plant_began_at_ == 0 || plant_now() < logged.plant_us) plant_began_at_ = world_.now() - logged.plant_us;
+  const std::uint64_t plant_version = tables().plant_version;
   ledger_.advance(logged.plant_us, logged.wall_us);
+  if (reloaded_) reloaded_->advance(logged.plant_us, logged.wall_us);
   take_changes(nullptr, {});
   std::size_t left = 0;
   for (const controller::Batch& batch : logged.batches) left += batch.commands.size();
   for (const controller::Batch& batch : logged.batches) {
     for (const ledger::Command& command : batch.commands) apply(command, --left > 0);
   }
+  if (++entries_since_reload_ >= kEntriesBetweenReloads || tables().plant_version != plant_version)
+    check_whole_ledger();
+}
+
+void Record::check_whole_ledger() {
+  const analysis::Audit audit = analysis::audit(ledger_.plant(), tables().sorted_chains());
+  world_.require(audit.faults.empty(), "the ledger fails its audit at revision {}: {}", revision(),
+                 fmt::join(audit.faults, "; "));
+  world_.require(!reloaded_ || ledger::encode_tables(reloaded_->tables()) == ledger::encode_tables(tables()),
+                 "a ledger that was loaded from a snapshot has decided otherwise, by revision {}", revision());
+  reloaded_.emplace(ledger::decode_tables(ledger::save_tables(tables())));
+  entries_since_reload_ = 0;
+  world_.count("whole ledgers audited and loaded again");
 }
 
 // As the leader does, it leaves the upkeep of old rooms to the last of an entry's reports.
@@ -81,10 +97,14 @@ void Record::apply(const ledger::Command& command, bool more_follow) {
     trace(*request);
   const Revision before = revision();
   const ledger::Outcome outcome = ledger_.apply(command, more_follow);
+  if (reloaded_) reloaded_->apply(command, more_follow);
   world_.require(is_authorized || outcome.refusal, "a revoked token has made a change");
   if (!is_authorized) mix_.note(Feature::token);
   if (outcome.again) world_.count("races lost in the log");
-  if (std::holds_alternative<ledger::SetPlant>(command.action) && !outcome.refusal) mix_.note(Feature::plant_change);
+  if (std::holds_alternative<ledger::SetPlant>(command.action) && !outcome.refusal) {
+    mix_.note(Feature::plant_change);
+    for (const Link& link : ledger_.plant().links()) world_.trace("  {} has {} Mbit/s", link.id, link.mbps);
+  }
   if (const auto* set = std::get_if<ledger::SetHealth>(&command.action); set != nullptr && world_.tracing()) {
     for (const auto& verdict : set->verdicts)
       world_.trace("  {} is {}", ledger_.plant().part_id(verdict.part), name_of(verdict.condition));
@@ -115,6 +135,7 @@ std::string Record::recorded_as(std::string name) const {
 
 void Record::restore(const ledger::Tables& tables) {
   ledger_ = ledger::Ledger(ledger::decode_tables(ledger::encode_tables(tables)));
+  reloaded_.reset();
   applied_ = replica::kGenesisIndex;
   last_ = revision();
   boundaries_ = {last_};

@@ -90,6 +90,7 @@ class Record {
   void check_transition(const ledger::StatusChange& change, const ledger::Command* cause);
   void check_new_grants(const ledger::StatusChange& change, const ledger::Command* cause);
   void apply(const ledger::Command& command, bool more_follow);
+  void check_whole_ledger();
   void note_features(const ledger::StatusChange& change, const ledger::Command* cause);
   void trace(const ledger::Decide& request) const;
   void trace(const Chain& chain) const;
@@ -97,6 +98,9 @@ class Record {
   World& world_;
   Mix& mix_;
   ledger::Ledger ledger_;
+  // It is loaded from a snapshot again and again, and gets the same commands. So it lacks what only memory holds.
+  std::optional<ledger::Ledger> reloaded_;
+  std::size_t entries_since_reload_ = 0;
   absl::flat_hash_map<std::string, std::shared_ptr<const controller::ProposedEntry>> commands_;  // by their entry
   std::string genesis_ = ledger::encode_tables(ledger_.tables());
   std::vector<std::string> entries_;

@@ -83,7 +83,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   };
   if (has_place()) {
     if (is_huge && revocation.outage.reliefs != reliefs_)
-      return world_.count("excused: a revocation beside room that opened during a huge failure");
+      return world_.count("excused: a revocation beside room that opened during a huge failure (W8)");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
@@ -93,7 +93,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
         std::ranges::for_each(grants_of(*other.before), std::bind_front(&planner::Planner::book, &planner));
     }
     world_.require(!has_place(), "{} is revoked beside free room", chain.id());
-    return world_.count("excused: a revocation for room that another of the same round freed");
+    return world_.count("excused: a revocation for room that another of the same round freed (W26)");
   }
   std::vector<std::string> rivals;
   for (const ChainPtr& other : tables.sorted_chains()) {
@@ -154,7 +154,7 @@ void RepairRules::watch() {
     };
     world_.require(chain->unheard && std::ranges::any_of(breakdowns_.present(), is_unheard),
                    "{} is neither repaired nor revoked", id);
-    world_.count("excused: a displaced chain that was unheard");
+    world_.count("excused: a displaced chain that was unheard (W6)");
   }
   world_.after(kWatchEvery, [this] { watch(); });
 }

@@ -23,6 +23,7 @@ namespace {
 
 constexpr Micros kStorm = 5 * kSecond;
 constexpr Micros kProtectedAgainWithin = 1'100 * kMillisecond;
+constexpr Micros kAbortsWithin = 60 * kSecond;  // of a change's first good result
 // What the drills and scenes have.
 constexpr Features kPlain = range_of(Feature::protection, Feature::frame_rate) |
                             range_of(Feature::move, Feature::changeover) |
@@ -95,6 +96,10 @@ class Run {
       agents_.programs.mend_broken_models();
     }
     await(15 * kSecond, "healing");
+    for (const ChainPtr& chain : record_.tables().sorted_chains()) {
+      if (chain->change_id() != 0 && is_left_revoked(*chain, *record_.find_change(chain->change_id())))
+        world_.count("excused: a revoked chain whose change waits for an operator");
+    }
     controllers_.require_equal_ledgers();
     require_readmitted();
     if (waits_for_healing) require_healing_to_end();
@@ -233,6 +238,14 @@ class Run {
     world_.count("chains protected again when there was room");
   }
 
+  // A failure that cannot abort its change leaves that to an operator, since nothing untried is committed.
+  [[nodiscard]] bool is_left_revoked(const Chain& chain, const ledger::Change& change) const {
+    const bool is_too_late =
+        change.first_result_us != 0 && change.first_result_us + kAbortsWithin <= record_.plant_now();
+    return chain.state == State::revoked && change.reason && (change.interrupts || is_too_late) &&
+           change.state == ChangeState::trial;
+  }
+
   // What keeps the cluster from being at rest, or nothing.
   std::string unrest() {
     const Group& group = controllers_.group;
@@ -259,11 +272,8 @@ class Run {
     for (const ledger::ChangePtr& change : record_.open_changes()) {
       const auto needs_attention = [&](const std::string& id) {
         const ChainPtr chain = record_.status_at(id, record_.revision());
-        // A failure that cannot abort its change leaves that to an operator, since nothing untried is committed.
-        const auto is_left_revoked = [&] {
-          return chain->state == State::revoked && change->reason && !change->aborts_on_failure(record_.plant_now());
-        };
-        return chain && chain->change_id() == change->id && (cannot_be_tried(*chain) || is_left_revoked());
+        return chain && chain->change_id() == change->id &&
+               (cannot_be_tried(*chain) || is_left_revoked(*chain, *change));
       };
       if (std::ranges::any_of(change->chains, needs_attention)) continue;
       if (change->state > ChangeState::armed || !change->at ||

@@ -141,7 +141,7 @@ TEST_P(Coincidences, U18ACancelThatIsSavedAfterItsInstantLosesNoCycle) {
   const Instant at = plant.instant_in(2 * kSecond);
   ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
   run_until_before(plant, at, 200 * kMillisecond);
-  set_sync_time(300 * kMillisecond + shift());
+  set_sync_time(420 * kMillisecond + shift());  // a sync takes at least half of that
   ASSERT_FALSE(plant.cancel(at).refusal);
   set_sync_time(kMillisecond);
   plant.run(2 * kSecond);
@@ -156,7 +156,7 @@ TEST_P(Coincidences, U18NorDoesThatOfARetire) {
   const Instant at = plant.instant_in(2 * kSecond);
   ASSERT_FALSE(plant.changeover({ledger::Retire{"press"}}, at).refusal);
   run_until_before(plant, at, 200 * kMillisecond);
-  set_sync_time(300 * kMillisecond + shift());
+  set_sync_time(420 * kMillisecond + shift());  // a sync takes at least half of that
   ASSERT_FALSE(plant.cancel(at).refusal);
   set_sync_time(kMillisecond);
   plant.run(2 * kSecond);

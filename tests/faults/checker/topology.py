@@ -26,6 +26,10 @@ class Paths:
     def parts(self, grant):
         return set().union(*(self._parts[link] for hop in grant["hops"] for link in specs.links(hop)))
 
+    def with_ends(self, part):
+        """A link and its two nodes, or just a node."""
+        return self._parts.get(part, {part})
+
     def neighbours(self, node):
         return {to for _, to in self._ports[node]}
 

@@ -4,7 +4,6 @@ from math import floor, inf
 
 from checker.books import Books, limits_of
 from checker.rules import Violation
-from checker.specs import mark
 from checker.statuses import covered, fallbacks, in_force, is_live, is_switch, new_paths, spec_of
 from checker.walk import Walk
 
@@ -159,17 +158,9 @@ def edits(history):
             yield before, status
 
 
-def _was_displaced_when_asked(history, status):
-    asked = [change.operation.start for change in history.changes
-             if change.spec and mark(change.spec) == mark(status["spec"])]
-    story = history.story(status["id"], max(asked, default=inf), inf)
-    return any(one["state"] == "displaced" and one["revision"] < status["revision"] for one in story)
-
-
 def edits_keep_their_grants(history):
     for before, status in edits(history):
-        has_moved = status["state"] != "running" or new_paths(before, status) or new_paths(status, before)
-        if has_moved and not _was_displaced_when_asked(history, status):
+        if status["state"] != "running" or new_paths(before, status) or new_paths(status, before):
             yield Violation("edits keep grants", f"an edit moved {status['id']} at revision {status['revision']}")
 
 

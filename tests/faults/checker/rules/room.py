@@ -26,12 +26,18 @@ def _closed_parts(history, at):
             if first.start < at and (not ended or at < ended.answer["end"] + 2.5)}
 
 
+def _report_of(history, story, fault):
+    """The status that first told of the fault. An alarm about another part that was taken back does not count."""
+    alarms = [next(run) for state, run in groupby(story, lambda status: status["state"]) if state == "displaced"]
+    return next((one for one in alarms
+                 if not history.paths.with_ends(one.get("link", one.get("node"))).isdisjoint(parts_of(fault))),
+                alarms[-1])
+
+
 def _thieves(history, lost, faults):
     """Those that took a twin's grant after the failure as a newcomer or a lower priority, and still have it."""
     at = history.told_at[lost["revision"]]
-    # An earlier alarm may have been taken back.
-    *_, reported = (next(run) for state, run in groupby(history.story(lost["id"], begun(faults[0]), at),
-                                                        lambda status: status["state"]) if state == "displaced")
+    reported = _report_of(history, history.story(lost["id"], begun(faults[0]), at), faults[0])
     useless = _closed_parts(history, at).union(*map(parts_of, faults))
     for revision in range(history.revision_at(begun(faults[0])) + 1, lost["revision"]):
         if not (status := history.events.get(revision)) or status["id"] == lost["id"]:

@@ -1,0 +1,39 @@
+# A seed keeps its scene
+
+One random stream drew the requests, the faults and the delay of each message. So one more message redrew every seed from there on. About one fresh seed in 1,000 breaks a rule, and CI runs about 5,500, so most changes of the product failed it by chance.
+
+**The rule: no draw depends on how many others the product has caused.** [The manual](../docs/internals/simulation.md#a-seed-keeps-its-scene) says how.
+
+| Choice | Why |
+|---|---|
+| Delays are keyed by the millisecond, and counted within it | With one counter for each process, one more message would still shift all later delays. With the exact time, a shift of a microsecond would. |
+| The features, the plant and the controllers' settings still come from the seed's first stream | They never depended on the product, and scripts rely on the settings of their seeds. |
+| An event that draws from the first stream fails the run | One forgotten draw would undo the rule, and nothing else would show it. |
+
+## The one redraw
+
+It changed the scene of every seed. No seed was dropped or replaced. Of CI's seeds, these five then failed:
+
+| Seed | Bug |
+|---|---|
+| 401 | [N1990](bugs/n1990-frame-after-a-retire.md) |
+| 620 | [N1991](bugs/n1991-clocks-lean-away-together.md) |
+| 115 `--states --with attached` | N1992: a put that added a state cost the old spec its results |
+| 17 `--passive --bad-links` | [N1993](bugs/n1993-new-probe-clears-a-lossy-link.md) |
+| 72 `--clocks` | K31: the leader's monotonic clock stepped by 57 ms, and plant time followed |
+
+One script relied on its delays. The two `U18…` scripts meant a sync to take longer than 200 ms, but drew it from 150 ms up. They now draw it from 210 ms up.
+
+## The ten seeds of 0.5.0
+
+| Seeds | Kept as |
+|---|---|
+| 160005121 | `TimeGoesBack.AndNoCameraOrPlcGetsAnInstanceAgain` |
+| 160004213 | `StakeOfARepair.LastsWhileAnotherChainMayTakeItBack`, a test of the ledger |
+| 172000175 | `Evidence.N1740…`, a test of the ledger |
+| 160006543 | `Coincidences.N1765…` |
+| 160007502, 160008941 | `TracedSeeds.N624…`, written from the review's account after the fix, and so not seen to fail |
+| 160002856, 160009396, 160005496 | `TracedSeeds.U11…` and `U12…`: [faults of the checks](bugs/u11-u12-faults-of-the-checks.md) |
+| 160001731 | No script of its own. It is K11, which is open. |
+
+The fixes of `--drills` seed 55 and of N1083 still have no script.
