@@ -1,11 +1,17 @@
-# N1519: a huge protected changeover holds up repairs
+# N1519: a huge protected changeover held up repairs
 
-**Open.** An independent tester, which is a model, found it.
+**Found by.** An independent tester, which is a model.
 
-**How it shows.** One atomic changeover adds 4,500 protected chains to a plant with a hyperperiod of 2.5 s. A chain outside it whose node fails meanwhile is out for 3 to 4.5 s, and longer on a busy machine.
+**How it showed.** One atomic changeover added 4,500 protected chains to a plant with a hyperperiod of 2.5 s. A chain outside it whose node failed meanwhile was out for 3 to 4.5 s.
 
-**Cause.** The reserve of all its fallbacks is booked in one log entry, by the leader and then by each controller. That cost grows with the hyperperiod's slots.
+**Cause.** The leader and then each controller book a changeover in one log entry. Its limit counted chains, but the work grows with the slots that are written. A quick chain repeats 250 times on a link that a slow one uses too, and a fallback once more for each part that it covers.
 
-**What would mend it.** A cheaper reserve, or a refusal of an atomic changeover by the slots that it books. The limit for that has to be measured on a quiet machine, and nothing was tried.
+**Fix.** The controller that has planned an atomic changeover counts the slots that it would book, and those that it would free. Above 25 million it answers 413, and says into how many parts to cut it. A dry run says the same.
 
-**Test.** Its script in `tests/known/finds/open.txt` is expected to fail.
+**Test.** `Weight.N1519…` tests the count, which is new, so it could not be run before. The tester's script showed 2.9 s without the fix, and now gets the refusal.
+
+**Measured** with that script on a busy machine: its changeover has 53 million slots, and one with 38 million held a repair up for 1.4 s. With a hyperperiod of 100 ms it has 3 million, and 9,900 unprotected chains on the slow plant have 10 million.
+
+**Options.** The profile has no single hot spot. By its shares, a cheaper reserve would halve the time, and a plant twice as large would need the limit again.
+
+**Cost.** Release 0.5.0 took such a changeover. It now has to be sent in parts, or not as an atomic one.

@@ -4,6 +4,7 @@
 
 #include "admission/conditions.h"
 #include "admission/make_room.h"
+#include "admission/weight.h"
 #include "base/codec.h"
 #include "ledger/conditions.h"
 #include "ledger/internal_error.h"
@@ -265,6 +266,8 @@ void Admissions::on_planned(RequestId id, job_pool::Hold hold, const std::shared
   if (pending.is_long()) pending.since = context_.now();
   if (!hold || (previewed == nullptr && !context_.serving())) return requeue(entry);
   const Decide& decide = pending.request->decide;
+  if (RefusalPtr refusal = excess_weight_of(context_.ledger(), decide))
+    return previewed != nullptr ? finish(entry, {std::move(refusal)}) : refuse(entry, std::move(refusal));
   if (previewed == nullptr) {
     if (context_.ledger().must_wait(decide) || waits_for_change(pending)) return defer(entry);
     // A retry may have been refused for the room that its own first attempt holds.
