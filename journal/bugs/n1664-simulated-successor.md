@@ -9,3 +9,5 @@
 **Test.** `test_n1664_*` in `tests/e2e/test_pruning.py` failed before the fix.
 
 **Cost.** With something to prune, `--no-wait` waits for new simulated chains to load. Changeovers without the mark are committed at once as before.
+
+**A prune that has to be committed at once** ([N1863](n1863-room-of-a-pruned-timed-spec.md)) has no way back in the ledger. As after an interruption, `apply` now waits for the successors, and puts the old specs again if one is revoked. The two `test_n1664_*put_back*` failed before that.

@@ -10,4 +10,6 @@
 
 **Not chosen.** A field in the status would have doubled the spec in every event of a move.
 
-**What is left.** A correction of an interrupting change that was made without this `--undo` file can only go back to that change.
+**After an interruption** that was made without this `--undo` file, neither the ledger nor a draft has the old spec. The command now reads it from the history. `test_n1671_also_if_the_mistake_has_interrupted_it` failed before that.
+
+**A limit.** It goes back to before the change that it corrects. After two corrections without `--undo`, that is the first mistake. A chain that was retired and put again in one changeover begins a new life, and has no earlier spec.

@@ -8,4 +8,4 @@
 
 **Test.** `test_n1863_*` in `tests/e2e/test_pruning.py` failed before the fix.
 
-**Cost.** In these two cases the old chain does not return if the successor never runs, as in release 0.5.0.
+**Cost.** In these two cases only the command can bring the old chain back if the successor never runs, so it does that.

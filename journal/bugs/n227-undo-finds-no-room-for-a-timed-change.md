@@ -12,4 +12,5 @@
 
 **What is left.** It is still two decisions, so if somebody else has taken that room, the rest may stay undone. The command lists what stands.
 `tests/known/test_open_commands.py` shows that, and is expected to fail. Sending the timed part first would not help, since it often needs the room that the other part frees at its commit.
-A fix needs the ledger to keep that room for a later request.
+A fix needs the ledger to keep that room for a later request. Its nominations do that only for a request that moves others, and only for seconds, while the first part may be on trial for hours. That was not built.
+[N1980](n1980-undo-refused-its-own-room.md) was the same refusal with no other client, and is mended.

@@ -47,6 +47,18 @@ class SimulatedSuccessors(lines.Commands):
         self.apply(simulated("new"), *PRUNE, "--atomic")
         self.assertEqual(self.states("old", "new"), ["retired", "running"])
 
+    def test_n1664_it_is_put_back_if_its_successor_never_runs(self):
+        self.apply([simulated("old", ["edge-1"]), simulated("apart", ["edge-1"], labels={})])
+        self.apply([simulated("old", ["edge-2"], 50_000_000), simulated("apart", ["edge-2"], 50_000_000, labels={})],
+                   "--atomic", "--no-wait")
+        command = self.begin("apply", "-f", self.file(simulated("new", ["edge-3"], 50_000_000)), *PRUNE, "--atomic")
+        self.await_state("new", "admitted")
+        self.cluster.silence("edge-3")
+        code, said = self.outcome(command)
+        self.assertEqual((code, said["old"][0], said["new"][0]), (3, "undone", "refused"))
+        self.assertEqual(self.states("old", "new"), ["running", "retired"])
+        self.assertEqual(self.status("old")["spec"]["stages"][0]["on"], ["edge-1"])
+
     def test_the_conditions_need_an_atomic_changeover_and_belong_to_its_key(self):
         self.apply(simulated("old"))
         body = {"changes": [{"op": "retire", "id": "old"}], "if_chains": [{"id": "new", "is": "in_force"}]}
@@ -71,6 +83,25 @@ class FullNode(lines.Commands):
             self.apply(spec("new", 6000), *PRUNE, *options)
             self.cluster.cli("retire", "new")
             wait_for(lambda: not self.status("new")["grants"], "its room")
+
+
+class TwoFullNodes(lines.Commands):
+    def layout(self):
+        return harness.plant(edges=2, lanes=1)
+
+    def test_n1664_a_chain_whose_timed_room_was_taken_is_put_back_if_its_successor_never_runs(self):
+        def spec(name, node, startup_us=0):
+            chain = simulated(name, [node], startup_us)
+            chain["stages"][0]["wcet_us"] = 6000
+            return chain
+        self.apply(spec("old", "edge-1"))
+        self.apply({**spec("old", "edge-1"), "stages": [{"wcet_us": 6000, "out_bytes": 16, "on": ["edge-2"]}]},
+                   "--at", "+1h")
+        command = self.begin("apply", "-f", self.file(spec("new", "edge-2", 50_000_000)), *PRUNE, "--no-wait")
+        self.await_state("new", "admitted")
+        self.cluster.silence("edge-2")
+        self.assertEqual(self.outcome(command)[0], 3)
+        self.await_state("old", "running")
 
 
 class AttachedSuccessors(lines.Line):

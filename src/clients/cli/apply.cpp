@@ -113,10 +113,17 @@ std::optional<int> make(const Arguments& arguments, Changeover& changeover, Chan
   return std::nullopt;
 }
 
+// Before anything is sent this goes by what is asked, and afterwards by what has been done.
+bool continues_other(const UndoFile& file, const Changeover& changeover) {
+  return changeover.corrects(file.other()) || changeover.mends_a_refusal(file.other(), file.refused_in_other());
+}
+
 // The changes have been made, so a failure here is no bad input.
 bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& changeover) try {
+  file.take_over_other(continues_other(file, changeover));
   const client::Changes undo = changeover.undo(file.unfinished());
-  if (!file.finish(undo, changeover.changes_some(), changeover.needs_another_run())) return true;
+  if (!file.finish(undo, changeover.changes_some(), changeover.needs_another_run(), changeover.refused_puts()))
+    return true;
   remark(fmt::format("`hollowmere apply -f {}` puts things back{}{}.", arguments.text("--undo"),
                      undo.atomic ? "" : ", one by one",
                      changeover.is_timed() ? " after the switch, and `hollowmere cancel` before it" : ""));
@@ -137,7 +144,7 @@ int apply(const Arguments& arguments) {
   UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
   changeover.require_fresh();
-  if (changeover.corrects(undo.other())) undo.take_over_other();
+  undo.take_over_other(continues_other(undo, changeover));
   if (arguments.has("--undo")) undo.begin(changeover.undo(undo.unfinished()));
   try {
     if (const std::optional<int> code = make(arguments, changeover, patience)) return *code;

@@ -200,8 +200,18 @@ void Changeover::set_times() {
   }
   send_later_items();
   const auto waits_for_room = [](const Item& item) { return item.is_later && lacked_room(item.result); };
-  if (std::ranges::any_of(items_, waits_for_room) && !select(holds_an_old_grant).empty() &&
-      await_none([&] { return select(holds_an_old_grant); }, "make room")) {
+  // What the first part retires or moves keeps its room until that is committed, and then drains.
+  const auto in_the_way = [&] {
+    std::vector<Item*> items;
+    for (Item& item : items_) {
+      if (item.last && !has_no_effect(item) && (holds_an_old_grant(item.result) || !open_change_of(item).is_null()))
+        items.push_back(&item);
+    }
+    return items;
+  };
+  const bool lacks_room = std::ranges::any_of(items_, waits_for_room);
+  if (lacks_room) read_again([](const Item& /*any*/) { return true; });
+  if (lacks_room && await_none(in_the_way, "make room")) {
     for (Item& item : items_) {
       if (waits_for_room(item)) item.result = nullptr;
     }
@@ -212,13 +222,12 @@ void Changeover::set_times() {
   }
 }
 
-// A chain that an undo brings back suggests its old grants, for which the planner would interrupt its successor even if
-// another place were free.
+// An undo suggests its chains' old grants, for which the planner would interrupt their successors even if another place
+// were free.
 bool Changeover::send_without_interrupting(std::span<Item* const> items) {
   std::vector<Item*> returning;
   for (Item* item : items) {
-    if (item->change.is_saved && item->change.if_match == 0 && std::exchange(item->change.interrupt, false))
-      returning.push_back(item);
+    if (item->change.is_saved && std::exchange(item->change.interrupt, false)) returning.push_back(item);
   }
   if (returning.empty()) return false;
   try {

@@ -51,8 +51,11 @@ class Changeover {
   // A changeover that takes back every change that has not been refused, unless a spec has changed again. So it does
   // with those that an unfinished run has made, of which it is given the undo.
   [[nodiscard]] client::Changes undo(const client::Changes& unfinished) const;
-  // Whether it names a chain whose present spec that unfinished run has put, and which is still on trial.
+  // Whether it alters a chain whose present spec that unfinished run has put, and which is still on trial.
   [[nodiscard]] bool corrects(const client::Changes& unfinished) const;
+  // Whether it leaves what the unfinished run has made as it is, and gives one of that run's refused puts another spec.
+  [[nodiscard]] bool mends_a_refusal(const client::Changes& unfinished, const client::Changes& refused) const;
+  [[nodiscard]] client::Changes refused_puts() const;
   // A later run has more of it to make, or may correct it when the controllers no longer have the old specs.
   [[nodiscard]] bool needs_another_run() const;
   [[nodiscard]] bool is_timed() const { return !at_.empty(); }
@@ -100,7 +103,8 @@ class Changeover {
     bool is_later = false;         // it sets the timed change in `change.next`, after all that is made now
     bool stands = false;           // the chain has that timed change already
     boost::json::value committed;  // `before` as it would be without its immediate change; null if it is in none
-    bool only_repeats = false;     // it and all others ask only for what that change is making of their chains
+    boost::json::value ran;        // the same, but with the spec from before that change even if it has interrupted it
+    bool alters_open = false;      // it asks for something else than what that change is making of its chain
     bool is_same = false;          // the chain was as it asks, or an open change was about to make it so
     bool is_cancelled = false;     // see Effect::cancelled
     bool was_open = false;         // its change has been seen open
@@ -119,6 +123,7 @@ class Changeover {
   using Routes = absl::flat_hash_set<std::pair<std::string, std::string>>;  // first sources and first sinks
 
   void read_committed();
+  void read_interrupted(ChangeId change, std::span<Item* const> items);
   [[nodiscard]] bool harms_a_timed_change(const Item& item) const;
   [[nodiscard]] Extras rest_of_their_change(std::span<const Item* const> items) const;
   [[nodiscard]] Routes pruned_routes() const;
@@ -161,8 +166,11 @@ class Changeover {
   void note_aborted_changes();
   void await_sources();
   void take_back_failures();
+  void take_back_prune();
   void take_back(std::span<Item* const> items);
-  [[nodiscard]] std::optional<client::Change> undo_of(const Item& item) const;
+  // The open changes that this changeover has corrected, as far as is known yet.
+  [[nodiscard]] std::set<ChangeId> corrected_changes() const;
+  [[nodiscard]] std::optional<client::Change> undo_of(const Item& item, const std::set<ChangeId>& corrected) const;
   [[nodiscard]] static bool is_refused(const Item& item);
   [[nodiscard]] static bool has_no_effect(const Item& item);
   void follow(Item& item, const boost::json::value& status, const boost::json::value& record) const;
@@ -211,8 +219,9 @@ class Changeover {
   bool has_been_answered_ = false;
   bool has_mentioned_ends_ = false;
   bool is_pruning_ = false;
-  bool takes_conditions_ = true;  // until a cluster that has yet to be upgraded says otherwise
-  std::size_t looks_ = 0;         // how often it has read statuses since it began to send
+  bool has_pruned_for_good_ = false;  // together with simulated successors that had yet to run
+  bool takes_conditions_ = true;      // until a cluster that has yet to be upgraded says otherwise
+  std::size_t looks_ = 0;             // how often it has read statuses since it began to send
   Patience patience_;
   Micros end_us_ = 0;
   Revision revision_ = 0;

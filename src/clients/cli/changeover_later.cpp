@@ -1,5 +1,5 @@
 // The timed changes that a saved list or an undo file has beside what is to run now. The API sets one time in a call,
-// so each time is a changeover of its own, after the rest.
+// so each is a changeover of its own, after the rest.
 
 #include <algorithm>
 #include <map>
@@ -18,6 +18,11 @@ using client::list_of;
 using client::text_of;
 
 namespace {
+
+// Clients that chose the same time have each made a change of their own, which fails or stands by itself.
+using TimedPart = std::pair<absl::Time, ChangeId>;
+
+TimedPart part_of(const client::Next& next) { return {instant_of(next.at), next.change}; }
 
 std::string text_in(const json::value& id) { return std::string(id.as_string()); }
 
@@ -52,16 +57,13 @@ bool Changeover::harms_a_timed_change(const Item& item) const {
   return present && !(expected && is(expected->at, expected->spec)) && !(is_timed() && is(at_, item.change.spec));
 }
 
-// The items, which are for one time, were parts of timed changes. Set by themselves, a retire would stand though its
-// successor failed. So what is left of those changes goes along, and is replaced whole. Throws if that is gone.
+// The items were parts of one timed change. Set by themselves, a retire would stand though its
+// successor failed. So what is left of that change goes along, and is replaced whole. Throws if that is gone.
 Changeover::Extras Changeover::rest_of_their_change(std::span<const Item* const> items) const {
   const std::string& at = items.front()->change.next->at;
-  std::set<ChangeId> changes;
+  const ChangeId change = items.front()->change.next->change;
   absl::flat_hash_set<std::string> own;
-  for (const Item* item : items) {
-    own.insert(item->change.id);
-    if (item->change.next->change != 0) changes.insert(item->change.next->change);
-  }
+  for (const Item* item : items) own.insert(item->change.id);
   const auto is_for_then = [&](const json::value& one) {
     return field_of(one, "at").is_string() && instant_of(text_of(one, "at")) == instant_of(at);
   };
@@ -69,17 +71,14 @@ Changeover::Extras Changeover::rest_of_their_change(std::span<const Item* const>
     return std::ranges::any_of(list_of(one, "chains"),
                                [&](const json::value& id) { return ids.contains(text_in(id)); });
   };
+  const json::value record = change != 0 ? record_of(change) : json::value();
+  if (!is_for_then(record) || !names_one_of(record, own)) return {};  // the file is from another cluster
   absl::flat_hash_set<std::string> others;
-  for (const ChangeId change : changes) {
-    const json::value record = record_of(change);
-    if (!is_for_then(record) || !names_one_of(record, own)) continue;  // the file is from another cluster
-    absl::flat_hash_set<std::string> members;
-    for (const json::value& id : list_of(record, "chains")) members.insert(text_in(id));
-    for (const char* field : {"left", "done_at_once"}) {
-      for (const json::value& id : list_of(record, field)) members.erase(text_in(id));
-    }
-    std::ranges::copy_if(members, std::inserter(others, others.end()),
-                         [&](const std::string& id) { return !own.contains(id); });
+  for (const json::value& id : list_of(record, "chains")) {
+    if (!own.contains(text_in(id))) others.insert(text_in(id));
+  }
+  for (const char* field : {"left", "done_at_once"}) {
+    for (const json::value& id : list_of(record, field)) others.erase(text_in(id));
   }
   if (others.empty()) return {};
   // A correction may have taken them into a newer change.
@@ -112,11 +111,11 @@ Changeover::Extras Changeover::rest_of_their_change(std::span<const Item* const>
 }
 
 void Changeover::require_times_ahead() const {
-  std::map<absl::Time, std::vector<const Item*>> by_time;
+  std::map<TimedPart, std::vector<const Item*>> parts;
   for (const Item& item : items_) {
     if (!item.is_later || item.stands) continue;
     const std::string& at = item.change.next->at;
-    by_time[instant_of(at)].push_back(&item);
+    parts[part_of(*item.change.next)].push_back(&item);
     const json::value& present = field_of(item.before, "next");
     const bool is_retired_first = item.earlier != nullptr && !item.earlier->change.spec;
     // A saved plan or an undo was made for a chain with none.
@@ -130,11 +129,11 @@ void Changeover::require_times_ahead() const {
                                   has_another ? "which has another timed change now" : "which has passed"),
                       json::array{item.change.id});
   }
-  for (const auto& [time, items] : by_time) static_cast<void>(rest_of_their_change(items));
+  for (const auto& [part, items] : parts) static_cast<void>(rest_of_their_change(items));
 }
 
 void Changeover::send_later_items() {
-  std::map<absl::Time, std::vector<Item*>> by_time;
+  std::map<TimedPart, std::vector<Item*>> parts;
   for (Item& item : items_) {
     if (!item.is_later || !item.result.is_null()) continue;
     if (item.earlier != nullptr && is_refused(*item.earlier)) {
@@ -142,10 +141,10 @@ void Changeover::send_later_items() {
     } else if (dry_run_ && item.earlier != nullptr && effect_of(*item.earlier) != Effect::unchanged) {
       item.result = item.earlier->result.is_null() ? json::value{{"state", "admitted"}} : item.earlier->result;
     } else {
-      by_time[instant_of(item.change.next->at)].push_back(&item);
+      parts[part_of(*item.change.next)].push_back(&item);
     }
   }
-  for (const auto& [time, items] : by_time) {
+  for (const auto& [part, items] : parts) {
     try {
       send(items, true, rest_of_their_change(std::vector<const Item*>(items.begin(), items.end())));
     } catch (const client::ApiError& error) {

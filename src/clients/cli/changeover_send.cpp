@@ -115,6 +115,7 @@ void Changeover::send(std::span<Item* const> items, bool atomic, Extras extras) 
   if (!is_timed_call && std::ranges::any_of(items, needs_a_final_retire)) {
     for (client::Change& change : changes.list) change.is_successor &= change.spec && change.spec->attached;
     response = call(std::move(changes), items, std::move(extras));
+    has_pruned_for_good_ |= response.status == 200 && !dry_run_;
   }
   const json::value body = client::body_of(response);
   const json::array& results = client::list_of(body, "results");

@@ -5,12 +5,17 @@
 
 #include "base/error.h"
 #include "cli/changeover.h"
+#include "cli/local_time.h"
 #include "cli/selection.h"
 #include "cli/statuses.h"
 #include "cli/terminal.h"
+#include "controller/request.h"
 
 namespace hollowmere::cli {
 namespace {
+
+// Each step makes one or two, and other requests may have come in the same millisecond.
+constexpr std::size_t kMostEntriesOfAChange = 4 * controller::kMaxAtomicSteps;
 
 // A chain that was waiting to be readmitted may well have no place yet, and must not keep the others from going back.
 client::Change back_to_waiting(const std::string& id, const boost::json::value& before, const Plant& plant) {
@@ -76,23 +81,57 @@ void Changeover::read_committed() try {
     items.push_back(&item);
     ids.push_back(item.change.id);
   }
-  std::set<ChangeId> corrected;
-  for (const Item* item : items) {
+  for (Item* item : items) {
     client::Change present;
     if (!is_retired_or_retiring(item->before)) pin(present, item->before, *plant_);
     const bool makes_a_retire_final = !item->change.spec && !item->change.pruned && !atomic_;
-    if (!are_same(item->change.spec, present.if_spec) || makes_a_retire_final)
-      corrected.insert(immediate_change_of(item->before));
+    item->alters_open = !are_same(item->change.spec, present.if_spec) || makes_a_retire_final;
   }
-  for (Item* item : items) item->only_repeats = !corrected.contains(immediate_change_of(item->before));
   std::vector<boost::json::value> statuses = client::fetch_statuses(client_, ids, "?committed=true");
-  for (std::size_t index = 0; index < items.size(); ++index) items[index]->committed = std::move(statuses[index]);
+  for (std::size_t index = 0; index < items.size(); ++index)
+    items[index]->ran = items[index]->committed = std::move(statuses[index]);
+  for (const ChangeId change : corrected_changes()) read_interrupted(change, items);
 } catch (const client::ApiError& error) {
   if (error.status() != 400) throw;  // from a controller before 0.6.0
 }
 
+// An undo holds what its changeover has done, and not what it has asked. So a correction that is refused is none.
+std::set<ChangeId> Changeover::corrected_changes() const {
+  std::set<ChangeId> changes;
+  for (const Item& item : items_) {
+    if (item.alters_open && !has_no_effect(item)) changes.insert(immediate_change_of(item.before));
+  }
+  return changes;
+}
+
+// The ledger keeps no way back from a change that interrupts. Its history still has the specs that ran before.
+void Changeover::read_interrupted(ChangeId change, std::span<Item* const> items) {
+  const boost::json::value record = record_of(change);
+  const std::string made = client::text_of(client::field_of(record, "made"), "at");
+  if (!client::flag_of(record, "interrupts") || made.empty()) return;
+  const std::string until =
+      absl::FormatTime(absl::RFC3339_full, instant_of(made) + absl::Milliseconds(1), absl::UTCTimeZone());
+  const boost::json::value story =
+      client::get(client_, fmt::format("/v1/history?limit={}&since={}&until={}", kMostEntriesOfAChange,
+                                       client::escape(made), client::escape(until)));
+  absl::flat_hash_map<std::string, const boost::json::value*> ran;
+  for (const boost::json::value& entry : client::list_of(story, "entries")) {
+    const boost::json::value& previous = client::field_of(entry, "previous");
+    if (previous.is_object() && static_cast<Revision>(client::integer_of(entry, "revision")) >= change)
+      ran.try_emplace(client::text_of(entry, "chain"), &previous);
+  }
+  for (Item* item : items) {
+    const auto spec = ran.find(item->change.id);
+    if (immediate_change_of(item->before) != change || spec == ran.end() || !is_in_force(item->ran) ||
+        client::field_of(item->ran, "spec") == *spec->second)
+      continue;
+    item->ran.as_object()["spec"] = *spec->second;
+    item->ran.as_object()["grants"] = boost::json::array();
+  }
+}
+
 // The old grants go along, so that on a full plant each chain finds the very slots that it had.
-std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
+std::optional<client::Change> Changeover::undo_of(const Item& item, const std::set<ChangeId>& corrected) const try {
   if (item.is_later) {
     if (item.stands || has_no_effect(item)) return std::nullopt;
     if (is_in_force(item.before) || waits_for_its_time(item.before))
@@ -100,12 +139,13 @@ std::optional<client::Change> Changeover::undo_of(const Item& item) const try {
     if (item.earlier != nullptr) return std::nullopt;
     return client::Change{.id = item.change.id, .if_spec = item.change.spec, .if_next = item.change.next};
   }
-  if (item.only_repeats) return std::nullopt;
+  if (const ChangeId open = immediate_change_of(item.before); open != 0 && !corrected.contains(open))
+    return std::nullopt;
   const Item* done = item.last ? &item : nullptr;
   while (done != nullptr && is_refused(*done) && has_no_effect(*done)) done = done->earlier;
   if (done == nullptr || has_no_effect(*done)) return std::nullopt;
   const SpecPtr& spec = done->change.spec;
-  const boost::json::value& old = item.committed.is_null() || is_timed() ? item.before : item.committed;
+  const boost::json::value& old = item.ran.is_null() ? item.before : item.ran;
   client::Change back =
       is_in_force(old) ? client::change_to(old, *plant_) : back_to_waiting(item.change.id, old, *plant_);
   // A retire ends a timed change, and up to release 0.5.0 so does a put of that very spec.
@@ -124,8 +164,9 @@ client::Changes Changeover::undo(const client::Changes& unfinished) const {
   client::Changes changes{.cycle_us = plant_->timing().cycle_us};
   const auto earlier = index_of(unfinished);
   absl::flat_hash_set<std::string_view> known;
+  const std::set<ChangeId> corrected = corrected_changes();
   for (const Item& item : items_) {
-    std::optional<client::Change> back = undo_of(item);
+    std::optional<client::Change> back = undo_of(item, corrected);
     if (back || (!item.is_later && has_no_effect(item))) known.insert(item.change.id);
     // The unfinished run has made that change, so only its undo knows what ran before.
     if (const auto made = earlier.find(item.change.id); made != earlier.end() && item.last && item.earlier == nullptr &&
@@ -152,8 +193,37 @@ bool Changeover::corrects(const client::Changes& unfinished) const {
   return std::ranges::any_of(items_, [&](const Item& item) {
     const auto made = earlier.find(item.change.id);
     return made != earlier.end() && made->second->if_spec && finds_its_chain(*made->second, item.before, *plant_) &&
+           !are_same(made->second->if_spec, item.change.spec) && !has_no_effect(item) &&
            (client::flag_of(item.before, "successor") || immediate_change_of(item.before) != 0);
   });
+}
+
+// A job whose files have one chain that is always refused must not pile up all its runs in one undo. So files that
+// leave the refused specs as they were, or change the earlier run's chains again, are a changeover of their own.
+bool Changeover::mends_a_refusal(const client::Changes& unfinished, const client::Changes& refused) const {
+  const auto earlier = index_of(unfinished);
+  const auto left = index_of(refused);
+  bool mends = false;
+  for (const Item& item : items_) {
+    if (item.is_later || !item.last) continue;
+    const auto made = earlier.find(item.change.id);
+    if (const auto put = left.find(item.change.id); put != left.end()) {
+      mends |= !are_same(put->second->spec, item.change.spec) && !has_no_effect(item);
+    } else if (made != earlier.end() && (!are_same(made->second->if_spec, item.change.spec) ||
+                                         !finds_its_chain(*made->second, item.before, *plant_))) {
+      return false;
+    }
+  }
+  return mends;
+}
+
+client::Changes Changeover::refused_puts() const {
+  client::Changes changes{.cycle_us = plant_->timing().cycle_us};
+  for (const Item& item : items_) {
+    if (item.last && item.change.spec && is_refused(item) && has_no_effect(item))
+      changes.list.push_back({item.change.id, item.change.spec});
+  }
+  return changes;
 }
 
 bool Changeover::needs_another_run() const {
@@ -163,10 +233,11 @@ bool Changeover::needs_another_run() const {
 }
 
 // The controllers abort a change that fails. They cannot if it has taken its chains' old room, nor if the changeover
-// took several calls because it sets times too.
+// took several calls because it sets times too, nor if its prune had to be committed at once.
 void Changeover::take_back_failures() {
   if (takes_back_) return;
   if (has_times_to_set() && is_broken()) return take_back(whole_);
+  if (has_pruned_for_good_) take_back_prune();
   std::map<ChangeId, std::vector<Item*>> failed;
   for (Item& item : items_) {
     if (has_failed_for_good(item) && client::flag_of(open_change_of(item), "interrupts"))
@@ -184,12 +255,28 @@ void Changeover::take_back_failures() {
   if (!failed.empty()) read_open_changes();
 }
 
+// A successor that is revoked would leave its line with no chain.
+void Changeover::take_back_prune() {
+  std::vector<std::pair<Item*, boost::json::value>> revoked;
+  for (Item* item : whole_) {
+    if (item->change.spec && !item->was_live && client::text_of(item->result, "state") == "revoked")
+      revoked.emplace_back(item, item->result);
+  }
+  if (revoked.empty()) return;
+  take_back(whole_);
+  for (const auto& [item, status] : revoked) {
+    if (std::exchange(item->undone, false))
+      item->result = {{"reason", client::field_of(status, "reason")}, {"message", client::field_of(status, "message")}};
+  }
+}
+
 void Changeover::take_back(std::span<Item* const> items) {
   absl::flat_hash_map<std::string, Item*> by_id;
+  const std::set<ChangeId> corrected = corrected_changes();
   try {
     client::Changes changes{.atomic = true};
     for (Item* item : items) {
-      if (std::optional<client::Change> back = undo_of(*item)) {
+      if (std::optional<client::Change> back = undo_of(*item, corrected)) {
         by_id.emplace(back->id, item);
         changes.list.push_back(std::move(*back));
       }

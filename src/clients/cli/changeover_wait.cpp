@@ -79,7 +79,8 @@ std::vector<Changeover::Item*> Changeover::on_trial() {
     const bool has_no_way_back = flag_of(change, "interrupts") && !lacks_an_end(item.result);
     const bool is_awaited =
         patience_.waits ? has_programs || may_go_back : has_programs && (has_no_way_back || (has_times && may_go_back));
-    if (is_pruning_ ? is_untried(item.result) || !change.is_null() : is_starting(item.result) && is_awaited)
+    if (is_pruning_ ? is_untried(item.result) || !change.is_null()
+                    : is_starting(item.result) && (is_awaited || has_pruned_for_good_))
       items.push_back(&item);
   }
   return items;

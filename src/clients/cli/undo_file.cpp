@@ -40,9 +40,12 @@ UndoFile::UndoFile(std::string path, std::string_view changeover, PlantPtr plant
     if (text_of(draft, "changeover") != fingerprint_) {
       other_draft_ = std::move(text);
       // It may be from long ago, and no longer fit the plant.
-      if (!format::Mistakes().attempt(
-              [&] { client::parse_changes(text_of(draft, "undo"), "undo.json", *plant_, other_); }))
-        other_ = {};
+      const auto read = [&](const char* field, client::Changes& changes) {
+        const auto parse = [&] { client::parse_changes(text_of(draft, field), "undo.json", *plant_, changes); };
+        if (!field_of(draft, field).is_string() || !format::Mistakes().attempt(parse)) changes = {};
+      };
+      read("undo", other_);
+      read("refused", refused_in_other_);
       return;
     }
     client::parse_changes(text_of(draft, "undo"), "undo.json", *plant_, unfinished_);
@@ -51,9 +54,10 @@ UndoFile::UndoFile(std::string path, std::string_view changeover, PlantPtr plant
   });
 }
 
-void UndoFile::save_draft(const std::string& undo) {
-  const json::object draft{
+void UndoFile::save_draft(const std::string& undo, const client::Changes& refused) {
+  json::object draft{
       {"changeover", fingerprint_}, {"undo", undo}, {"replaced", replaced_ ? json::value(*replaced_) : nullptr}};
+  if (!refused.list.empty()) draft["refused"] = client::write_changeover(refused, *plant_);
   format::save_text(draft_path_, json::serialize(draft));
 }
 
@@ -66,16 +70,18 @@ void UndoFile::begin(const client::Changes& undo) {
                     format::kMaxFileBytes >> 20));
   }
   if (is_stream_) return;
-  save_draft(text);
+  save_draft(text, {});
   has_begun_ = true;
   format::save_text(path_, text);
 }
 
 void UndoFile::abandon() {
-  if (unfinished_.list.empty()) finish({}, false, false);
+  take_over_other(false);
+  if (unfinished_.list.empty()) finish({}, false, false, {});
 }
 
-bool UndoFile::finish(const client::Changes& undo, bool has_changed, bool needs_another_run) {
+bool UndoFile::finish(const client::Changes& undo, bool has_changed, bool needs_another_run,
+                      const client::Changes& refused) {
   if (path_.empty()) return false;
   const bool is_needed = !undo.list.empty() && (has_changed || !unfinished_.list.empty());
   const std::string text = is_needed ? client::write_changeover(undo, *plant_) : "";
@@ -88,7 +94,7 @@ bool UndoFile::finish(const client::Changes& undo, bool has_changed, bool needs_
   }
   if (!has_begun_) return is_needed;
   if (is_needed && needs_another_run) {
-    save_draft(text);
+    save_draft(text, refused);
   } else if (!is_needed && other_draft_) {
     format::save_text(draft_path_, *other_draft_);
   } else {

@@ -20,16 +20,20 @@ class UndoFile {
   [[nodiscard]] const client::Changes& unfinished() const { return unfinished_; }
   // The same for an unfinished run of another changeover.
   [[nodiscard]] const client::Changes& other() const { return other_; }
-  // This changeover corrects that one, so its undo goes back to before both.
-  void take_over_other() { unfinished_ = other_; }
+  // The puts that were refused in that run.
+  [[nodiscard]] const client::Changes& refused_in_other() const { return refused_in_other_; }
+  // If this changeover corrects that one, its undo goes back to before both.
+  void take_over_other(bool corrects) {
+    if (other_draft_) unfinished_ = corrects ? other_ : client::Changes();
+  }
   void begin(const client::Changes& undo);
   // For a run that has changed nothing.
   void abandon();
   // Returns whether the file now puts this changeover back.
-  bool finish(const client::Changes& undo, bool has_changed, bool needs_another_run);
+  bool finish(const client::Changes& undo, bool has_changed, bool needs_another_run, const client::Changes& refused);
 
  private:
-  void save_draft(const std::string& undo);
+  void save_draft(const std::string& undo, const client::Changes& refused);
 
   std::string path_;
   std::string draft_path_;
@@ -40,6 +44,7 @@ class UndoFile {
   std::optional<std::string> replaced_;
   client::Changes unfinished_;
   client::Changes other_;
+  client::Changes refused_in_other_;
   std::optional<std::string> other_draft_;
 };
 
