@@ -8,8 +8,11 @@ Both work on copies, and the log holds only effects. So the copy is now thrown a
 - **The refusal** is a `timed_out` with a mark, since release 0.5.0 could not name a new reason in the log.
 - **Tests contain nothing,** unless they ask for it. Unit tests and the simulation never turn it on, and `ctest` sets `HOLLOWMERE_STOP_AT_FAILED_CHECK` for real controllers.
 
-**Not contained:** a check that fails as time passes in the decider, which cannot be refused. That needs a way to freeze one chain. Nor are endless loops, bad pointers and the `controller` thread.
+**What cannot be refused is decided without the chain at fault** ([N1770](bugs/n1770-uncontained-rest.md)). For that one entry the chain is *passed over*: no rule is applied to it. It stays as it is while its status is still true enough,
+which means that its paths work and no change of it moves on. Otherwise it is *expelled*: revoked with that reason by a few lines that settle nothing. For the next 10 s it *rests*, so that repeated reports and repairs do not load the decider again and again.
 
-**Contained, but poorly:** a verdict that fails in the decider is refused with all others of its command, again and again, until the chain that `status` names is retired. A chain whose repair fails there stays `displaced`.
+**A fault that more than eight chains share in one entry revokes none.** The verdict is then refused, or all timed steps rest for 10 s. A bug in the controllers must not stop more lines than a crash of them would.
+
+**Not contained:** endless loops, bad pointers and the `controller` thread.
 
 **Cost.** Each failure loads a planner or the decider anew.

@@ -10,4 +10,8 @@
 
 **Test.** `StaleRest.N1507IsNotWorkedOut…` was seen to fail without the fix. `…IsWorkedOutOnceForTheRetiresOfAnEntry` needs the new argument of `apply`, so it was not run before. In the tester's script the repair now takes 0.1 s.
 
-**Cost.** A command that does touch such a change still costs as much as the change is large, once for each entry, and once more before each put in that entry that follows a retire of its chains.
+**The rest.** A request that does touch such a change still costs as much as the change is large. With 500 timed puts of its successors in the leader's line, a repair took 2.9 s. Making that one case cheaper would leave the next, so the rule is now general:
+for 2 s after a verdict or a repair is proposed, the decider sends back every put and retire that has waited for it for 0.1 s. Its controller proposes it again, as one that has had to wait for a displaced chain.
+`Backlog.N1507…` failed without that.
+
+**Cost.** While the leader is that far behind during a failure, requests are planned twice.

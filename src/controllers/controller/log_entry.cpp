@@ -1,8 +1,11 @@
 #include "controller/log_entry.h"
 
 #include <fmt/core.h>
+#include <algorithm>
+#include <stdexcept>
 
 #include "admission/right_of_way.h"
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/containment.h"
 #include "ledger/internal_error.h"
@@ -35,12 +38,58 @@ std::size_t count_effects(const std::vector<LogEntry::DecidedBatch>& batches) {
   return count;
 }
 
+// A fault that more chains share is not theirs, and is no reason to revoke them.
+constexpr std::size_t kMostPassedOver = 8;
+
+// False if that cannot help, since the work has failed with no chain named, or with this one passed over.
+bool pass_over(ProposedEntry& proposed, const FailedCheck& failure) {
+  ledger::FaultyChains& faulty = proposed.faulty;
+  if (failure.chain.empty() || faulty.passed_over.size() == kMostPassedOver ||
+      !faulty.passed_over.insert(failure.chain).second) {
+    faulty.passed_over.clear();
+    return false;
+  }
+  faulty.resting[failure.chain] = proposed.plant_us + ledger::kRestAfterFault;
+  return true;
+}
+
+// The chain of an agent's report, or null for any other command.
+const std::string* reported_chain(const ledger::Command& command) {
+  if (const auto* started = std::get_if<ledger::Started>(&command.action)) return &started->id;
+  if (const auto* confirm = std::get_if<ledger::Confirm>(&command.action)) return &confirm->id;
+  const auto* checked = std::get_if<ledger::Checked>(&command.action);
+  return checked != nullptr ? &checked->id : nullptr;
+}
+
+// A command also does the upkeep that earlier ones of its entry have left to it. So if it fails though it is a refusal
+// already, the fault is in the last one before it that is none.
+ledger::Command& culprit_of(ProposedEntry& proposed, const ledger::Command& failed) {
+  ledger::Command* last = nullptr;
+  for (Batch& batch : proposed.batches) {
+    for (ledger::Command& command : batch.commands) {
+      const auto* refuse = std::get_if<ledger::Refuse>(&command.action);
+      if (refuse == nullptr || !ledger::is_internal_error(*refuse->refusal)) last = &command;
+      if (&command != &failed) continue;
+      CHECK(last != nullptr);
+      return *last;
+    }
+  }
+  throw std::logic_error("the command is not in its entry");
+}
+
 // The refusal has no claim, so the request's key stays unused.
-void disarm(ledger::Command& command, const FailedCheck& failure) {
-  auto* repair = std::get_if<ledger::Repair>(&command.action);
-  const auto is_at_fault = [&](const ledger::Repair::Item& item) { return item.id == failure.chain; };
-  if (repair == nullptr || std::erase_if(repair->items, is_at_fault) == 0)
-    command = {ledger::Refuse{ledger::internal_error()}};
+void disarm(ProposedEntry& proposed, ledger::Command& command, const FailedCheck& failure) {
+  const auto rest = [&](const std::string& id) {
+    return proposed.faulty.resting.try_emplace(id, proposed.plant_us + ledger::kRestAfterFault).second;
+  };
+  if (const auto* repair = std::get_if<ledger::Repair>(&command.action)) {
+    // The chain at fault may also be one that only gives way to an item.
+    const bool is_item = std::ranges::count(repair->items, failure.chain, &ledger::Repair::Item::id) > 0;
+    if ((is_item && rest(failure.chain)) || pass_over(proposed, failure)) return;
+  }
+  if (std::holds_alternative<ledger::SetHealth>(command.action) && pass_over(proposed, failure)) return;
+  if (const std::string* id = reported_chain(command)) rest(*id);
+  command = {ledger::Refuse{ledger::internal_error()}};
 }
 
 }  // namespace
@@ -61,24 +110,33 @@ std::string encode_batch(Batch& batch) {
   return bytes;
 }
 
-LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed) {
-  ProposedEntry amended;
-  return try_to_decide(decider, proposed, amended).value();
+LogEntry decide(ledger::Decider& decider, ProposedEntry proposed) {
+  return try_to_decide(decider, proposed, [] { return false; }).value();
 }
 
-std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEntry& proposed, ProposedEntry& amended) {
+std::optional<LogEntry> try_to_decide(ledger::Decider& decider, ProposedEntry& proposed,
+                                      absl::FunctionRef<bool()> is_late) {
   LogEntry entry;
   for (const Batch& batch : proposed.batches)
     entry.batches.push_back({batch.origin, batch.sequence, static_cast<std::uint32_t>(batch.commands.size())});
   const std::size_t count = count_effects(entry.batches);
   entry.effects.reserve(count);
-  entry.effects.push_back(decider.advance(proposed.plant_us, proposed.wall_us));
-  for (const Batch& batch : proposed.batches) {
-    const std::size_t effects_before = entry.effects.size();
+  decider.beware_of(proposed.faulty.empty() ? nullptr : std::make_shared<const ledger::FaultyChains>(proposed.faulty));
+  const auto advance = [&] { entry.effects.push_back(decider.advance(proposed.plant_us, proposed.wall_us)); };
+  if (const std::optional<FailedCheck> failure = contain("a timed step", advance)) {
+    if (pass_over(proposed, *failure)) return std::nullopt;
+    CHECK(proposed.faulty.time_rests_until_us <= proposed.plant_us);  // or else nothing is left to leave out
+    proposed.faulty.time_rests_until_us = proposed.plant_us + ledger::kRestAfterFault;
+    return std::nullopt;
+  }
+  for (Batch& batch : proposed.batches) {
+    std::size_t next = 0;
     const std::optional<FailedCheck> failure = contain("deciding", [&] {
       in_waves(batch.commands, [&](std::span<const ledger::Command> commands) {
         decider.ledger().prefetch(commands);
-        for (const ledger::Command& command : commands) {
+        for (const std::size_t end = next + commands.size(); next < end; ++next) {
+          ledger::Command& command = batch.commands[next];
+          command.gives_way.value |= std::holds_alternative<ledger::Decide>(command.action) && is_late();
           const bool more_follow = entry.effects.size() + 1 < count;
           ledger::Effects effects = decider.decide(command, more_follow);
           admission::RightOfWay::describe(command, effects);
@@ -87,9 +145,7 @@ std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEn
       });
     });
     if (!failure) continue;
-    amended = proposed;
-    disarm(amended.batches[&batch - proposed.batches.data()].commands.at(entry.effects.size() - effects_before),
-           *failure);
+    disarm(proposed, culprit_of(proposed, batch.commands.at(next)), *failure);
     return std::nullopt;
   }
   return entry;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -7,6 +8,7 @@
 
 #include "base/tags.h"
 #include "ledger/decider.h"
+#include "ledger/faulty_chains.h"
 
 namespace hollowmere::controller {
 
@@ -26,6 +28,7 @@ struct ProposedEntry {
   Micros plant_us = 0;
   std::vector<Batch> batches;
   Micros wall_us = 0;
+  ledger::FaultyChains faulty;
 };
 
 // The content of an entry of the replicated log.
@@ -41,11 +44,12 @@ struct LogEntry {
   std::vector<ledger::Effects> effects;  // those of the passing of time, and then those of each command
 };
 
-[[nodiscard]] LogEntry decide(ledger::Decider& decider, const ProposedEntry& proposed);
-// The same, but it gives nothing if a check fails in a command. The decider is then of no use, and `amended` is what
-// to decide on a new one: a repair lacks the chain at fault, and any other such command has become a refusal.
-[[nodiscard]] std::optional<LogEntry> try_to_decide(ledger::Decider& decider, const ProposedEntry& proposed,
-                                                    ProposedEntry& amended);
+[[nodiscard]] LogEntry decide(ledger::Decider& decider, ProposedEntry proposed);
+// The same, but it gives nothing if a check fails. The decider is then of no use, and `proposed` has become what to
+// decide on a new one: it names the chain at fault, or the command has become a refusal.
+// Once `is_late` says so, the clients' puts and retires that are left are marked to give way.
+[[nodiscard]] std::optional<LogEntry> try_to_decide(ledger::Decider& decider, ProposedEntry& proposed,
+                                                    absl::FunctionRef<bool()> is_late);
 
 std::string encode_entry(const LogEntry& entry);
 // The ledger must be as the entry before has left it. Throws DecodeError.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/timers.h"
 
 namespace hollowmere::controller {
 namespace {
@@ -11,9 +12,26 @@ namespace {
 // A follower's Decider is not woken for each entry.
 constexpr Micros kFollowEvery = 10 * kMillisecond;
 
-std::shared_ptr<const ProposedEntry> joined(const ProposedEntry& earlier, ProposedEntry later) {
+// A verdict, its repair and the report that this runs each wait at most so long behind clients' requests, and then for
+// the one that is being decided.
+constexpr Micros kLateAfter = 100 * kMillisecond;
+
+std::shared_ptr<ProposedEntry> joined(const ProposedEntry& earlier, ProposedEntry later) {
   later.batches.insert(later.batches.begin(), earlier.batches.begin(), earlier.batches.end());
-  return std::make_shared<const ProposedEntry>(std::move(later));
+  later.faulty = earlier.faulty;
+  return std::make_shared<ProposedEntry>(std::move(later));
+}
+
+bool has_verdict_or_repair(const Batch& batch) {
+  return std::ranges::any_of(batch.commands, [](const ledger::Command& command) {
+    return std::holds_alternative<ledger::SetHealth>(command.action) ||
+           std::holds_alternative<ledger::Repair>(command.action);
+  });
+}
+
+void end_rests(ledger::FaultyChains& faulty, Micros plant_us) {
+  absl::erase_if(faulty.resting, [&](const auto& one) { return one.second <= plant_us; });
+  if (faulty.time_rests_until_us <= plant_us) faulty.time_rests_until_us = 0;
 }
 
 }  // namespace
@@ -21,6 +39,7 @@ std::shared_ptr<const ProposedEntry> joined(const ProposedEntry& earlier, Propos
 void LookAhead::on_new_ledger(ledger::Ledger& committed) {
   uncommitted_.clear();
   undecided_ = nullptr;
+  faulty_ = {};
   to_follow_.clear();
   restart_ = std::make_shared<ledger::Tables>(committed.frozen_tables());
 }
@@ -45,6 +64,7 @@ std::shared_ptr<LookAhead::Decided> LookAhead::take_undecided() {
   auto all = std::make_shared<Decided>();
   all->term = (*failed)->term;
   all->commands = (*failed)->commands;
+  all->proposed_at = (*failed)->proposed_at;
   for (auto later = failed + 1; later != uncommitted_.end(); ++later)
     all->commands = joined(*all->commands, *(*later)->commands);
   uncommitted_.erase(failed, uncommitted_.end());
@@ -54,11 +74,24 @@ std::shared_ptr<LookAhead::Decided> LookAhead::take_undecided() {
 void LookAhead::restart_if_failed(ledger::Ledger& committed) {
   undecided_ = take_undecided();
   if (!undecided_) return;
+  const ledger::FaultyChains& found = undecided_->commands->faulty;
+  faulty_ = {.resting = found.resting, .time_rests_until_us = found.time_rests_until_us};
   restart_ = std::make_shared<ledger::Tables>(committed.frozen_tables());
   for (const std::shared_ptr<Decided>& own : uncommitted_) to_follow_.emplace_back(own, &own->entry);
 }
 
+void LookAhead::mark_late_entries(const std::optional<ProposedEntry>& proposed, Micros now) {
+  if (proposed && std::ranges::any_of(proposed->batches, has_verdict_or_repair))
+    urgent_until_ = now + micros(timers::kPromise);
+  if (now >= urgent_until_) return;
+  for (const std::shared_ptr<Decided>& own : uncommitted_) {
+    if (now < own->proposed_at + kLateAfter) break;
+    own->is_late = true;
+  }
+}
+
 Outbox::Decide LookAhead::take_work(replica::Term term, std::optional<ProposedEntry> proposed, Micros now) {
+  mark_late_entries(proposed, now);
   if (!proposed && !restart_ && (to_follow_.empty() || now < next_follow_)) return {};
   next_follow_ = now + kFollowEvery;
   std::shared_ptr<Decided> decided = std::exchange(undecided_, nullptr);
@@ -68,7 +101,10 @@ Outbox::Decide LookAhead::take_work(replica::Term term, std::optional<ProposedEn
   } else if (proposed) {
     decided = std::make_shared<Decided>();
     decided->term = term;
-    decided->commands = std::make_shared<const ProposedEntry>(std::move(*proposed));
+    decided->proposed_at = now;
+    end_rests(faulty_, proposed->plant_us);
+    proposed->faulty = faulty_;
+    decided->commands = std::make_shared<ProposedEntry>(std::move(*proposed));
   }
   if (decided) uncommitted_.push_back(decided);
   return [term = decided ? decided->term : term, decided, slot = decider_, remembered = remembered_,
@@ -79,11 +115,10 @@ Outbox::Decide LookAhead::take_work(replica::Term term, std::optional<ProposedEn
     ledger::Decider& decider = **slot;
     for (const auto& entry : to_follow) decider.follow(entry->effects);
     if (decided) {
-      ProposedEntry amended;
-      std::optional<LogEntry> entry = try_to_decide(decider, *decided->commands, amended);
+      std::optional<LogEntry> entry =
+          try_to_decide(decider, *decided->commands, [&] { return decided->is_late.load(); });
       if (!entry) {
         slot->reset();
-        decided->commands = std::make_shared<const ProposedEntry>(std::move(amended));
         decided->has_failed = true;
         return decision;
       }

@@ -19,7 +19,10 @@ namespace hollowmere::controller {
 // then, they are lost, and the Decider begins again from the committed ledger.
 //
 // It also begins again after a failed check. It then follows the uncommitted entries that were decided before that, and
-// decides the later ones once more, without the command at fault.
+// decides the later ones once more, without the command or the chain at fault.
+//
+// Verdicts and repairs wait behind whatever clients have asked before. So while chains may be out, the requests of an
+// entry that has waited long are sent back undecided.
 class LookAhead {
  public:
   explicit LookAhead(std::size_t remembered) : remembered_(remembered) {}
@@ -41,12 +44,16 @@ class LookAhead {
     replica::Bytes bytes;
     LogEntry entry;
     replica::Term term = 0;
-    std::shared_ptr<const ProposedEntry> commands;  // until they are decided
-    std::atomic<bool> has_failed = false;           // set last; no later work decides anything until a restart
+    std::shared_ptr<ProposedEntry> commands;  // until they are decided
+    Micros proposed_at = 0;
+    std::atomic<bool> is_late = false;     // the only one that is set while the work may be running
+    std::atomic<bool> has_failed = false;  // set last; no later work decides anything until a restart
   };
 
   // Takes the entry at which a check has failed, and all later ones, off `uncommitted_`. Returns them as one, if any.
   std::shared_ptr<Decided> take_undecided();
+
+  void mark_late_entries(const std::optional<ProposedEntry>& proposed, Micros now);
 
   std::size_t remembered_;
   std::shared_ptr<std::optional<ledger::Decider>> decider_ = std::make_shared<std::optional<ledger::Decider>>();
@@ -57,6 +64,8 @@ class LookAhead {
   std::vector<std::shared_ptr<const LogEntry>> to_follow_;
   std::shared_ptr<Decided> undecided_;  // after a failed check: to be decided before any new command
   Micros next_follow_ = 0;
+  Micros urgent_until_ = 0;      // a verdict or a repair has been proposed, whose chains may be out until then
+  ledger::FaultyChains faulty_;  // for the entries to come
 };
 
 }  // namespace hollowmere::controller

@@ -328,6 +328,7 @@ struct Command {
   std::optional<AuthorPtr> author;  // if a client asked for it
   std::uint64_t token = 0;          // Token::key of the author, if that is a named token
   Unstored<std::string> encoded;    // all of the above, if another thread has spared the proposer that work
+  Unstored<bool> gives_way;         // the leader is behind while chains may be out, so this is sent back undecided
   TAGS(action = 1, claim = 2, author = 3, token = 9);
 };
 

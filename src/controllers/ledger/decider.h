@@ -14,6 +14,8 @@ class Decider {
   // As Ledger::advance and Ledger::apply. Each says what it has done.
   [[nodiscard]] Effects advance(Micros now, Micros wall_us);
   [[nodiscard]] Effects decide(const Command& command, bool more_follow = false);
+  // For all that is decided from now on. It may be null.
+  void beware_of(std::shared_ptr<const FaultyChains> faulty) { ledger_.faulty_ = std::move(faulty); }
   // Keeps up with what another controller has decided, so that this one can take the lead at once.
   void follow(std::span<const Effects> all);
 

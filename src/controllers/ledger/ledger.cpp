@@ -21,14 +21,6 @@
 namespace hollowmere::ledger {
 namespace {
 
-Micros first_expiry(const Chain& chain) {
-  Micros first = kNever;
-  for (const Holding& holding : chain.grants) first = std::min(first, expiry_of(holding));
-  if (!chain.aborting.empty() && chain.unconfirmed.empty())
-    first = std::min(first, last_aborted_result_us(chain, chain.committed()));
-  return first;
-}
-
 bool has_ended_its_duty(const Chain& before, const Chain& after) {
   const auto look = [](const Duty& duty) { return std::pair(duty.generation, duty.from_us); };
   return before.duty && (!after.duty || look(*before.duty) != look(*after.duty));
@@ -45,6 +37,14 @@ bool books_nothing(const Command& command) {
 }
 
 }  // namespace
+
+Micros Ledger::first_expiry(const Chain& chain) {
+  Micros first = kNever;
+  for (const Holding& holding : chain.grants) first = std::min(first, expiry_of(holding));
+  if (!chain.aborting.empty() && chain.unconfirmed.empty())
+    first = std::min(first, last_aborted_result_us(chain, chain.committed()));
+  return first;
+}
 
 Ledger::Ledger(Tables tables, std::size_t remembered)
     : tables_(std::move(tables)),
@@ -72,9 +72,20 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
 }
 
 void Ledger::advance(Micros now, Micros wall_us) {
-  const std::uint64_t openings = tables_.openings;
   stamp_.wall_us = tables_.wall_us = wall_us;
   tables_.time_us = std::max(tables_.time_us, now);
+  cannot_refuse_ = true;
+  if (!is_time_resting()) take_timed_steps();
+}
+
+void Ledger::drop_drained_grants(Version& version) const {
+  std::erase_if(version.grants, [&](const Holding& holding) {
+    return holding.phase == Phase::draining && drained_at(holding) <= tables_.time_us;
+  });
+}
+
+void Ledger::take_timed_steps() {
+  const std::uint64_t openings = tables_.openings;
   take_unsound_grants();
   if (contention_.lapse(tables_)) ++tables_.openings;
   if (nominated_.first_end() <= tables_.time_us)
@@ -86,14 +97,10 @@ void Ledger::advance(Micros now, Micros wall_us) {
   for (std::size_t fetched = 0; next_drained() <= tables_.time_us; --fetched) {
     if (fetched == 0) fetched = prefetch_expiries();
     const ChainPtr before = find(expiries_.begin()->second->id());
-    if (publish(before, Draft(*before)) == before) {
+    if (refresh(before) == before) {
       // What has expired goes, whatever else would keep it. So each turn of this loop makes progress.
       Draft chain(*before);
-      for (Version* version : chain.all_versions()) {
-        std::erase_if(version->grants, [&](const Holding& holding) {
-          return holding.phase == Phase::draining && drained_at(holding) <= tables_.time_us;
-        });
-      }
+      for (Version* version : chain.all_versions()) drop_drained_grants(*version);
       publish(before, std::move(chain));
     }
     advance_changes();
@@ -176,9 +183,12 @@ std::size_t Ledger::prefetch_expiries() const {
 }
 
 Outcome Ledger::apply(const Command& command, bool more_follow) {
-  const bool tends_old_rooms = !more_follow || !books_nothing(command);
+  cannot_refuse_ = std::holds_alternative<SetHealth>(command.action) || std::holds_alternative<Repair>(command.action);
+  const bool gives_way = command.gives_way.value;
+  const bool tends_old_rooms = !more_follow || !(gives_way || books_nothing(command));
   if (tends_old_rooms) tend_old_rooms();  // for the commands before it
-  Outcome outcome = outcome_of(command, tends_old_rooms);
+  Outcome outcome = gives_way ? Outcome{.again = true, .revision = tables_.revision, .waits = true}
+                              : outcome_of(command, tends_old_rooms);
   // Its controller's planners had set room aside for it, and may have refused a later request for the lack of that.
   const auto* decide = std::get_if<Decide>(&command.action);
   if (decide != nullptr && (outcome.repeated.value || outcome.refusal) && takes_room(*decide)) ++tables_.openings;
@@ -340,9 +350,8 @@ void Ledger::begin_version(Draft& chain, Version version, const std::vector<Gran
   add_grants(chain, chain.committed, grants);
 }
 
-// Every change of a status comes through here, and so does every freeing of a grant.
+// Every change of a status by the rules comes through here.
 ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
-  safe_point(draft.committed.id());
   absl::InlinedVector<std::pair<GrantId, GrantPtr>, 2> added;
   for (const Version* version : draft.all_versions()) {
     for (const Holding& holding : version->grants) {
@@ -350,6 +359,11 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
         added.emplace_back(holding.id, holding.grant);
     }
   }
+  if (before && is_passed_over(before->id())) {
+    for (const auto& [id, grant] : added) occupancy_.release(*grant);
+    return expel(before);
+  }
+  safe_point(draft.committed.id());
   settle(tables_, before.get(), draft);
   advance_alone(before.get(), draft);
   if (draft.committed.state != State::displaced) draft.old_room.reset();
@@ -368,8 +382,11 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
     setbacks_.emplace_back(draft.immediate->change, std::move(*setback));
   if (before) note_home(before->committed(), draft.committed);
   for (const Version* version : draft.all_versions()) CHECK(is_consistent(*version));
+  return store_status(before, status_of(tables_, std::move(draft)), telling);
+}
 
-  Chain after = status_of(tables_, std::move(draft));
+// Gives the status its revision. Every freeing of a grant comes through here.
+ChainPtr Ledger::store_status(const ChainPtr& before, Chain after, Telling telling) {
   after.is_successor &= (after.state != State::running || untested_of(after) != 0) && after.state != State::retired;
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {

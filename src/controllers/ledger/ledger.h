@@ -27,6 +27,7 @@ namespace hollowmere::ledger {
 inline constexpr std::size_t kRemembered = 250'000;
 
 struct Effects;
+struct FaultyChains;
 struct RareEffects;
 
 struct StatusChange {
@@ -195,6 +196,15 @@ class Ledger {
   [[nodiscard]] bool book_from_reserve(const Standing& claim, const GrantPtr& grant);
   void count_opening(const Grant* freed = nullptr);
   ChainPtr publish(const ChainPtr& before, Draft draft, Telling telling = Telling::as_it_looks);
+  ChainPtr store_status(const ChainPtr& before, Chain after, Telling telling);
+  ChainPtr refresh(const ChainPtr& before);
+  ChainPtr expel(const ChainPtr& before);
+  [[nodiscard]] bool is_resting(const std::string& id) const;
+  [[nodiscard]] bool is_passed_over(const std::string& id) const;
+  [[nodiscard]] bool is_time_resting() const;
+  void take_timed_steps();
+  void drop_drained_grants(Version& version) const;
+  static Micros first_expiry(const Chain& chain);
   Chronicle chronicle() { return {tables_, stamp_, remembered_}; }
   void replace_expiry(const Chain* before, const Chain& after);
   [[nodiscard]] std::size_t prefetch_expiries() const;
@@ -217,6 +227,8 @@ class Ledger {
   NominationIndex nominated_;
   OldRoomIndex old_rooms_;
   ChangeId being_made_ = 0;  // while a request takes effect: its change. No other moves on meanwhile.
+  std::shared_ptr<const FaultyChains> faulty_;  // null if there are none
+  bool cannot_refuse_ = false;                  // what is being applied is a verdict, a repair or the passing of time
   // Positions in tables_.decisions. Split up, so that no rehash holds up a decision for long.
   std::array<absl::flat_hash_map<Key, std::size_t>, 64> decided_;
   // Present statuses, by when their next grant has drained and then by revision.

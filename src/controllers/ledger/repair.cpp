@@ -143,6 +143,12 @@ Outcome Ledger::run(const Repair& repair) {
   const bool was_current = has_seen_all();
   std::vector<const Repair::Item*> rest;
   for (const Repair::Item& item : repair.items) {
+    if (is_resting(item.id)) {
+      const ChainPtr chain = find(item.id);
+      const std::optional<Need> need = chain ? need_of(tables_, *chain) : std::nullopt;
+      if (need && need->is_last_chance() && need->is_outage()) expel(chain);
+      continue;
+    }
     const ChainPtr before = item.revocation ? find(item.id) : nullptr;
     const Version* version = planned_version(before, item);
     if (version == nullptr ||

@@ -36,7 +36,7 @@ bool is_news(const Tables& tables, const Chain& chain, const Checked& checked) {
 
 Outcome Ledger::run(const Started& started) {
   const ChainPtr before = find(started.id);
-  if (!before || !is_news(tables_, *before, started)) return {};
+  if (!before || is_resting(started.id) || !is_news(tables_, *before, started)) return {};
   Draft chain(*before);
   Holding& holding = *chain.find_grant(started.grant).holding;
   holding.is_reported = true;
@@ -47,7 +47,7 @@ Outcome Ledger::run(const Started& started) {
 
 Outcome Ledger::run(const Confirm& confirm) {
   const ChainPtr before = find(confirm.id);
-  if (!before || !is_news(tables_, *before, confirm)) return {};
+  if (!before || is_resting(confirm.id) || !is_news(tables_, *before, confirm)) return {};
   Draft chain(*before);
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
   if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched)
@@ -61,7 +61,7 @@ Outcome Ledger::run(const Confirm& confirm) {
 
 Outcome Ledger::run(const Checked& checked) {
   const ChainPtr before = find(checked.id);
-  if (!before || !is_news(tables_, *before, checked)) return {};
+  if (!before || is_resting(checked.id) || !is_news(tables_, *before, checked)) return {};
   Draft chain(*before);
   const auto [version, holding] = chain.find_grant(checked.grant);
   holding->checklist.note(checked.check, checked.finding);

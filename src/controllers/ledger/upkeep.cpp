@@ -35,7 +35,7 @@ bool awaits_its_agent(const Plant& previous, const Plant& next, NodeIndex node) 
 void Ledger::resettle(const std::vector<PartIndex>& parts) {
   const Revision before = tables_.revision;
   resettled_ = chains_on(parts);
-  for (ChainPtr& chain : resettled_) chain = publish(chain, Draft(*chain));
+  for (ChainPtr& chain : resettled_) chain = refresh(chain);
   const auto is_lost = [&](PartIndex part) {
     const auto programs =
         is_link_part(part) ? std::span<const AttachedProgram>() : tables_.programs->on(index_of_part(part));
