@@ -14,4 +14,7 @@
 
 **Cost.** A new stored field, from feature version 5 on. A quick mend to an unchanged chain of a timed file is now undone at that time, as it always was for the file's other chains. Its status says so in `next`.
 
-**What is left.** A timed request in which every chain is as it asks sets no change. A chain that is given a change for an earlier time keeps that spec.
+**A request in which every chain is as it asks** at first set no change, so nothing noted its chains. It now opens one with no members, which is listed, can be cancelled, and is committed at its time. A change is named by a revision,
+so one of its chains gets its status again under a new one. Sent again, the request finds that change. One that repeats a timed change and adds such chains supersedes it. At first it only widened it, and the search of sequences then found an answer that named the wrong change. `Changes.N1872ATimedRequestFor…` and the two tests after it show this.
+
+**By design,** a chain that is given another timed change for an earlier time keeps that spec, since that is the later wish.

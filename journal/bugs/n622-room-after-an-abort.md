@@ -15,4 +15,13 @@ The last cause was read from that seed's trace and shown by the two tests; the s
 A sixth cause came from reading: a newcomer took a seat in a successor's batch, and so kept that batch in the old slots. The old room now closes the batches of the successors' and the retired chains' programs on its nodes,
 for requests, repairs and drains alike. `KeptRoom.N622…` failed without that. The cost is that such a program gains no seats on that node until the change ends.
 
-**Still possible,** by reading and not by a seed: a newcomer's fallback that shares a successor's reserve is carrying frames at the moment of the abort. That takes a failure during the change. The fallback keeps its slots, and the old chain is repaired or revoked.
+**Still open:** a newcomer's fallback that shares a successor's reserve is carrying frames at the abort. That takes a failure during the change, and no other place for either chain. The protected newcomer keeps its slots, and the old chain is revoked.
+`SharedReserve.N622…` shows it, and is marked.
+
+**What was tried.** At the abort one of the two must lose, so only keeping the newcomer out helps. The ledger was made to play the abort through for every request with a fallback, and to refuse one that makes the difference. The marked test then passed. It was not kept:
+
+- That costs as much as the change is large for each protected put beside it, which is [N1507](n1507-open-changeover-hung-the-cluster.md) again.
+- Repairs add fallbacks too, by the thousand, and would need the same.
+- The planner prefers a shared reserve, and knows nothing of this. So it would offer the refused place even if another were free.
+
+A fix needs old room that closes the reserve in its slots, in the planner and in the ledger, as its marks close batches.

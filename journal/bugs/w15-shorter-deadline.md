@@ -4,7 +4,9 @@
 
 **Cause.** Results stay in order. If the old spec's last one takes longer than a period and the new deadline, the new spec's first ones wait for it.
 
-**Why it stays.** No schedule keeps a turn in each period, the order and the deadline together there. Only a refusal would, and programs for release 0.5.0 make such puts. Where the old grant is only slow by choice,
-moving it to quicker slots first would help. That takes two moves for one request, and was not built.
+**No schedule can mend it.** In the test, the old spec's three stages take 45 ms together, and the new deadline is 15 ms. With its period of 20 ms, the old spec's last result cannot exist when the new one's first is due.
+That first result then comes out of order, or late, or its turn is left out, and each breaks promise 8 or 5. Only a refusal keeps all, and programs for release 0.5.0 make such puts, for which `apply` says how many results will be late.
+
+Where the old grant is only slow by choice, moving it to quicker slots first would help. That takes two moves for one request, and was not built.
 
 **Test.** `ShorterDeadline.W15…`, which is marked.

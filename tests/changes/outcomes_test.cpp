@@ -65,6 +65,54 @@ TEST_F(Rehearsed, N1872AChainThatIsLeftAloneKeepsItsGrants) {
   EXPECT_EQ(chain("a")->revision, revision);
 }
 
+TEST_F(Changes, N1872ATimedRequestForWhatRunsAlreadyHoldsAtItsTime) {
+  run_on("a", kEdgeB);
+  const ChangeId timed = ask({put_of("a", "v3", kEdgeB), put_of("b", "v0")}, kLater);
+  ASSERT_EQ(state(timed), ChangeState::armed);
+  const Revision revision = ledger.tables().revision;
+  EXPECT_EQ(ask({put_of("a", "v3", kEdgeB), put_of("b", "v0")}, kLater), timed);
+  EXPECT_EQ(ledger.tables().revision, revision);
+  ask({put_of("a", "v0")});
+  obey(ledger, "a");
+  ASSERT_EQ(model_of(chain("a")->committed()), "v0");
+  ledger.advance(kLater.plant_us);
+  obey(ledger, "a");
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(model_of(*chain("a")), "v3");
+}
+
+TEST_F(Changes, N1872SuchARequestEndsAtItsTimeIfNobodyAltersAChain) {
+  const ChangeId timed = ask({put_of("a", "v0")}, kLater);
+  ledger.advance(kLater.plant_us - 1);
+  EXPECT_EQ(state(timed), ChangeState::armed);
+  ledger.advance(kLater.plant_us);
+  EXPECT_EQ(state(timed), ChangeState::committed);
+  EXPECT_EQ(chain("a")->state, State::running);
+}
+
+TEST_F(Changes, N1872ARepeatedTimedRequestMayAddAChainAsItIs) {
+  ask({put_of("b", "v1")}, kLater);
+  const ChangeId timed = ask({put_of("a", "v0"), put_of("b", "v1")}, kLater);
+  EXPECT_EQ(ask({put_of("a", "v0"), put_of("b", "v1")}, kLater), timed);
+  ask({put_of("a", "v2")});
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().change, timed);
+}
+
+TEST_F(Rehearsed, N1982ACorrectionKeepsTheChainsThatItDoesNotName) {
+  const ChangeId corrected = ask({put_of("b", "v2")}, kLater);
+  ask({put_of("a", "v0")});
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().change, corrected);
+}
+
+TEST_F(Rehearsed, N1982SoDoesAChangeWhoseLastMemberIsRetired) {
+  ask({Retire{"b"}});
+  ask({put_of("a", "v0")});
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().change, timed);
+}
+
 TEST_F(Changes, N1872AChainThatWasRetiredEarlyAndIsPutBackStopsAtTheTime) {
   ask({Retire{"a"}});
   obey(ledger, "a");

@@ -58,6 +58,19 @@ class OnALine(lines.Line):
         wait_for(lambda: "change_id" not in self.status("old"), "the commit")
         self.put_back()
 
+    def test_n1671_also_if_the_mistake_has_interrupted_it(self):
+        def large(program):
+            spec = attached("old", program)
+            return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
+        self.apply(large("v1"))
+        self.stop_old_line()
+        self.apply(large("v2"), "--interrupt", "--no-wait", "--timeout", "1s", expect=None)
+        self.assertTrue(self.cluster.get(f"/v1/changes/{self.status('old')['change_id']}")["interrupts"])
+        self.apply(large("v3"), "--interrupt", "--undo", self.back, "--no-wait", "--timeout", "1s", expect=None)
+        self.mood("cam-1", "")
+        wait_for(lambda: "change_id" not in self.status("old"), "the commit")
+        self.put_back()
+
     def test_n1671_also_if_the_mistake_was_a_successor(self):
         self.apply(self.new, *PRUNE, "--undo", self.back, "--timeout", "1s", expect=5)
         self.apply(attached("new", "v3", "cam-2"), *PRUNE, "--undo", self.back, "--timeout", "1s", expect=5)
@@ -72,6 +85,56 @@ class OnALine(lines.Line):
         wait_for(lambda: "change_id" not in self.status("new"), "the commit")
         self.put_back()
 
+    def start_old_line(self):
+        self.mood("cam-1", "")
+        wait_for(lambda: "change_id" not in self.status("old"), "the commit")
+
+    def model(self):
+        return self.status("old")["spec"]["stages"][0]["program"]
+
+    def test_n1976_a_refused_correction_undoes_nothing_of_the_open_change(self):
+        self.apply(simulated("other", ["edge-2"]))
+        self.stop_old_line()
+        self.apply([attached("old", "v2"), simulated("other", ["edge-3"])], "--atomic", "--no-wait")
+        self.apply([attached("old", "v2"), simulated("other", ["edge-2"], bytes=100), simulated("extra")],
+                   "--undo", self.back, "--no-wait", expect=3)
+        self.start_old_line()
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual((self.model(), self.states("extra")), ("v2", ["retired"]))
+
+    def test_n1977_a_run_that_only_repeats_a_trial_takes_over_no_draft(self):
+        self.stop_old_line()
+        both = [attached("old", "v2"), simulated("first")]
+        self.apply([*both, simulated("quick", deadline_us=200)], "--undo", self.back, "--no-wait", expect=3)
+        self.apply([*both, simulated("second")], "--undo", self.back, "--no-wait")
+        self.start_old_line()
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual((self.model(), self.states("first", "second")), ("v2", ["running", "retired"]))
+
+    def test_n1978_the_undo_of_a_timed_change_has_no_spec_that_was_only_on_trial(self):
+        self.stop_old_line()
+        self.apply(attached("old", "v2"), "--no-wait")
+        self.apply(attached("old", "v3"), "--at", "+1h", "--undo", self.back)
+        self.assertEqual(json.loads(self.back.read_text())["changes"][0]["chain"]["stages"][0]["program"], "v1")
+
+    def test_n1979_the_undo_of_a_move_interrupts_nothing_beside_a_free_node(self):
+        def large(spec):
+            return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
+        self.mood("cam-2", "")
+        self.apply(large(attached("old", "v1")))
+        self.apply([attached("old", "other"), large(self.new)], "--undo", self.back)
+        self.attach(("stage", "edge-3", "v1"))
+        self.put_back()
+        self.assertEqual([one for one in self.cluster.get("/v1/changes")["changes"] if one.get("interrupts")], [])
+
+    def test_n1980_an_undo_waits_for_the_room_that_it_frees_for_a_timed_spec(self):
+        def large(spec):
+            return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
+        self.apply(large(attached("old", "v2")), "--at", "+1h")
+        self.apply([{"op": "retire", "id": "old"}, large(simulated("other", ["edge-1"]))], "--undo", self.back)
+        self.put_back()
+        self.assertEqual(self.timed_parts(), [["old"]])
+
     def test_n1862_an_open_change_that_it_only_repeats_is_not_undone(self):
         self.apply(simulated("other", bytes=100))
         for size in 100, 200:
@@ -81,6 +144,28 @@ class OnALine(lines.Line):
         self.cluster.cli("apply", "-f", self.back)
         self.assertEqual((self.states("old", "new"), self.status("other")["spec"]["bytes"]),
                          (["retired", "running"], 100))
+
+
+class AfterARefusal(lines.Commands):
+    def apply_both(self, size, deadline_us, **more):
+        self.apply([simulated("a", bytes=size), simulated("x", deadline_us=deadline_us)], "--undo", self.back, **more)
+
+    def size_after_the_undo(self):
+        self.cluster.cli("apply", "-f", self.back)
+        return self.status("a")["spec"]["bytes"]
+
+    def test_n1668_the_undo_of_its_correction_goes_back_to_before_the_first_run(self):
+        self.apply(simulated("a", bytes=100))
+        self.apply_both(200, 200, expect=3)
+        self.apply_both(200, 300, expect=3)
+        self.apply_both(200, 200_000)
+        self.assertEqual((self.size_after_the_undo(), self.states("x")), (100, ["retired"]))
+
+    def test_n1668_but_a_chain_that_stays_refused_joins_no_runs(self):
+        self.apply(simulated("a", bytes=100))
+        for size in 200, 300:
+            self.apply_both(size, 200, expect=3)
+        self.assertEqual(self.size_after_the_undo(), 200)
 
 
 class TimedChanges(lines.Commands):
@@ -93,6 +178,26 @@ class TimedChanges(lines.Commands):
         self.retire_old_by_mistake()
         self.cluster.cli("apply", "-f", self.back)
         self.assertEqual(self.timed_parts(), [["new", "old"]])
+
+    def test_n1981_two_changeovers_for_one_time_stay_two(self):
+        at = in_seconds(3600)
+        self.apply([simulated("a"), simulated("b")])
+        for name in "ab":
+            self.apply(simulated(name, bytes=100), "--at", at)
+        self.apply([{"op": "retire", "id": name} for name in "ab"], "--undo", self.back)
+        self.cluster.cli("apply", "-f", self.back)
+        self.assertEqual(self.timed_parts(), [["a"], ["b"]])
+
+    def test_n1872_a_changeover_for_what_runs_already_is_listed_and_can_be_cancelled(self):
+        at = in_seconds(3600)
+        self.apply(simulated("a"))
+        for _ in range(2):
+            self.apply(simulated("a"), "--at", at)
+        self.assertEqual(self.timed_parts(), [[]])
+        self.assertIn("as they are", self.cluster.cli("status", expect=None).stdout)
+        self.cluster.cli("cancel")
+        self.apply(simulated("a", bytes=100))
+        self.assertEqual(self.timed_parts(), [])
 
     def test_n1670_it_sets_no_retire_whose_successor_has_been_cancelled(self):
         self.retire_old_by_mistake()

@@ -109,6 +109,15 @@ void ChangeRules::accept(const ledger::Decide& request, const ledger::ChangePtr&
   OpenChange& own = changes_[change->id];
   own.told = std::make_shared<const ledger::Change>(
       ledger::Change{.id = change->id, .at = change->at, .interrupts = change->interrupts});
+  // A timed change inherits the chains that one which it supersedes has asked for as they are.
+  for (const auto& [earlier_id, earlier] : changes_) {
+    const auto is_asked = [&](const auto& wish) { return asked.contains(wish.first); };
+    if (!request.at || earlier_id == change->id || is_aborted(*earlier.told) ||
+        !is_aborted(*record_.find_change(earlier_id)) || std::ranges::none_of(earlier.wishes, is_asked))
+      continue;
+    std::ranges::copy_if(earlier.as_they_are, std::inserter(own.as_they_are, own.as_they_are.end()),
+                         std::not_fn(is_asked));
+  }
   for (const auto& [id, spec] : asked) {
     if (!status_of(id)) continue;
     touched_.insert(id);

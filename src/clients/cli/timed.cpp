@@ -18,6 +18,7 @@ std::string timed_summary(const json::value& changeover) {
     if (const std::int64_t count = integer_of(changeover, kind + "_count"); count > 0)
       counts.push_back(fmt::format("{} to {}", count, kind));
   }
+  if (counts.empty()) counts.emplace_back("all as they are now");
   const std::int64_t late = integer_of(changeover, "not_ready_count");
   return fmt::format("{}: {}; {}", local_time_text(text_of(changeover, "at")), fmt::join(counts, ", "),
                      late == 0 ? "ready" : fmt::format("{} not ready", late));

@@ -113,6 +113,12 @@ void add_timed_changeovers(Object& out, const ledger::Tables& tables, const Cens
     if (!is_ready_to_switch(chain) || lacks_an_end) changeover.ids[3].push_back(chain.id());
     if (lacks_an_end) changeover.ids[4].push_back(chain.id());
   }
+  // One that has no member, since it only asks for chains as they are, shows in no status.
+  tables.open_changes.for_each([&](const ledger::ChangePtr& change) {
+    if (!change || change->as_they_are.empty()) return;
+    by_time[change->at->wall_us].at = *change->at;
+    by_time[change->at->wall_us].parts.try_emplace(change->id);
+  });
   out.objects("changeovers", by_time, [&](Object& one, const auto& entry) {
     format::write_time(one.key("at"), entry.first);
     const Instant& at = entry.second.at;

@@ -12,6 +12,7 @@
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
 #include "ledger/state_rules.h"
+#include "ledger/timed_phase.h"
 #include "model/state.h"
 
 namespace hollowmere::ledger {
@@ -260,6 +261,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
     if (!std::ranges::all_of(put->grants, [&](const GrantPtr& grant) { return tables_.takes_grant(*grant); })) {
       return again;
     }
+    if (RefusalPtr refusal = clash_with_timed_phase(*this, decide, wishes[index]))
+      return Outcome{.refusal = refusal, .refused_step = static_cast<std::uint32_t>(index)};
   }
   return std::nullopt;
 }

@@ -10,6 +10,7 @@
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/picture_overlap.h"
 #include "model/state.h"
 #include "model/timers.h"
 
@@ -123,6 +124,10 @@ void arm(const Plant& plant, const Version& committed, Candidate& candidate, Mic
   // A timed instant starts a hyperperiod. Only a frame rate's cycle may have begun by then, and is still the old one's.
   const bool is_aligned = candidate.at ? !(old.attached && old.rate) || committed.over() : candidate.overlaps;
   candidate.from_us = is_aligned ? instant_us : Cycles(old).first_release(0, instant_us);
+  if (!candidate.at && candidate.version && !candidate.version->grants.empty() && committed.is_releasing()) {
+    candidate.from_us = first_switch_without_overlap(plant, *committed.grants.front().grant,
+                                                     *candidate.version->grants.front().grant, candidate.from_us);
+  }
   candidate.awaits_new_sources = has_only_new_sources(plant, committed, candidate);
   if (!candidate.version || candidate.overlaps) return;
   candidate.version->is_held = false;
@@ -253,6 +258,12 @@ std::optional<Candidate>* place_in(Draft& chain, ChangeId change) {
 bool is_in(const Chain& chain, ChangeId change) {
   return (chain.immediate() != nullptr && chain.immediate()->change == change) ||
          (chain.timed && chain.next().change == change);
+}
+
+bool keeps(const Change& timed, const Chain& chain) {
+  if (!std::ranges::binary_search(timed.as_they_are, chain.id())) return false;
+  const Version& committed = chain.committed();
+  return committed.state == State::retired ? chain.last_change <= timed.id : committed.spec_revision < timed.id;
 }
 
 void follow(const Tables& tables, Draft& chain, const Change& change) {

@@ -47,6 +47,9 @@ std::optional<Event> setback_of(const Tables& tables, const Draft& chain);
 // Why a change fails, if a new spec of that chain has no good result for that cause.
 RefusalPtr no_result(const std::string& id, std::string_view cause);
 
+// Whether the timed change asks for the chain as it was when that was set, and the chain is still so.
+bool keeps(const Change& timed, const Chain& chain);
+
 // Makes the immediate candidate's version the committed one, or retires the chain. The chain leaves the change.
 void commit(const Tables& tables, Draft& chain);
 // The chain leaves that candidate's change, and goes on with its committed version.

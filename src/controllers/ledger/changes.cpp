@@ -6,9 +6,18 @@
 #include "ledger/candidate.h"
 #include "ledger/checks.h"
 #include "ledger/ledger.h"
+#include "model/graph.h"
 
 namespace hollowmere::ledger {
 namespace {
+
+// A timed change needs no member while it asks for some other chain as it is. But one that has put all its members back
+// to their present specs was meant as a cancel.
+bool keeps_other_chains(const Change& change) {
+  const absl::flat_hash_set<std::string_view> members(change.chains.begin(), change.chains.end());
+  const auto is_member = [&](const std::string& id) { return members.contains(id); };
+  return change.chains.empty() || (change.done_at_once.empty() && !std::ranges::all_of(change.as_they_are, is_member));
+}
 
 // What the change's chains have to say together, if anything.
 std::optional<Event> next_event(const Change& change, const ChangeStore::Tally& tally, Micros now_us) {
@@ -20,7 +29,7 @@ std::optional<Event> next_event(const Change& change, const ChangeStore::Tally& 
   const bool has_left_no_trace = change.knows_who_left && change.has_programs && change.first_result_us == 0 &&
                                  change.done_at_once.empty() && tally.unproven == 0;
   const bool is_made = change.interrupts ? !has_left_no_trace : change.state == ChangeState::trial && change.at;
-  if (tally.members == 0 && !is_made)
+  if (tally.members == 0 && !is_made && !keeps_other_chains(change))
     return Event{.kind = Event::cancel, .why = make_refusal(Reason::superseded, "all of its chains have left it")};
   if (change.due_us() <= now_us) return Event{Event::time};
   if (change.state == ChangeState::preparing && tally.unready == 0) return Event{Event::ready};
@@ -53,11 +62,13 @@ ChangePtr Ledger::find_change(ChangeId id) const {
 
 ChangePtr Ledger::change_that_keeps(const Chain& chain) const {
   if (chain.timed) return nullptr;
-  const bool is_retired = chain.committed().state == State::retired;
+  // The devices of a revoked spec can be taken out of the plant, and then no client could ask for it either.
+  const auto is_gone = [&](NodeIndex end) { return !plant().has_part(node_part(end)); };
+  if (chain.committed().state == State::revoked && std::ranges::any_of(ends_of(*chain.committed().spec), is_gone))
+    return nullptr;
   for (const auto& [wall_us, id] : change_store_.keeping()) {
     ChangePtr change = change_store_.find_open(tables_, id);
-    const bool is_as_it_was = is_retired ? chain.last_change <= id : chain.committed().spec_revision < id;
-    if (is_as_it_was && std::ranges::binary_search(change->as_they_are, chain.id())) return change;
+    if (keeps(*change, chain)) return change;
   }
   return nullptr;
 }
@@ -107,6 +118,14 @@ bool Ledger::drive(ChangeId id, Event event) {
     Micros notice_us = 0;
     for_each_member([&](const ChainPtr& chain) { notice_us = std::max(notice_us, notice_for(*chain)); });
     if (tables_.time_us + notice_us > before->at->plant_us) return false;
+  }
+  if (faulty_) {
+    // A chain that cannot follow the change leaves it first, so that the change names it as having left.
+    event.now_us = tables_.time_us;
+    const std::optional<Change> next = step(*before, event);
+    for_each_member([&](const ChainPtr& chain) {
+      if (next && next->state != before->state && is_passed_over(chain->id())) expel(chain);
+    });
   }
   const Stamp stamp = stamp_;
   if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "base/sorted.h"
 #include "ledger/candidate.h"
 #include "ledger/duty.h"
 #include "ledger/ledger.h"
@@ -39,7 +40,9 @@ class Ledger::Decision {
       if (wishes_[index].put != nullptr && takes_part(wishes_[index])) outcome.statuses[index] = put(wishes_[index]);
     }
     if (has_old_room) keep_old_room();
-    if (const ChangeId id = finish_change(); id != 0) outcome.changes = {id};
+    const bool only_keeps =
+        change_.chains.empty() && !change_.as_they_are.empty() && std::ranges::none_of(wishes_, &Wish::candidate);
+    if (const ChangeId id = only_keeps ? keep_as_they_are(outcome) : finish_change(); id != 0) outcome.changes = {id};
     for (const Wish& wish : wishes_) {
       if (const ChangePtr timed = change_to_join(wish)) join(*timed, *wish.chain);
     }
@@ -140,6 +143,24 @@ class Ledger::Decision {
     version.displacement = former.displacement.value_or(Displacement{node_part(former.spec->source), tables_.time_us});
   }
 
+  // A request supersedes a timed change by naming its members. The chains that it only keeps show in no status, so no
+  // client can be asked to name them too.
+  void inherit_chains_as_they_are() {
+    absl::flat_hash_set<ChangeId> superseded;
+    absl::flat_hash_set<std::string_view> named;
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      named.insert(id_of(decide_.steps[index]));
+      if (wishes_[index].supersedes) superseded.insert(wishes_[index].candidate->change);
+    }
+    for (const ChangeId id : superseded) {
+      const ChangePtr old = ledger_.find_change(id);
+      for (const std::string& name : old ? old->as_they_are : std::span<const std::string>()) {
+        const ChainPtr chain = named.contains(name) ? nullptr : ledger_.find(name);
+        if (chain && !chain->timed && keeps(*old, *chain)) change_.as_they_are.push_back(name);
+      }
+    }
+  }
+
   void describe_change() {
     const bool can_fail = can_fail_later(decide_, wishes_);
     change_ = {.id = tables_.revision + 1, .made = ledger_.stamp_, .changed_wall_us = ledger_.stamp_.wall_us};
@@ -155,7 +176,8 @@ class Ledger::Decision {
       change_.interrupts |= is_interrupted(wish) || (can_fail && supersedes_an_interruption(wish));
       has_later_retire_ |= retires_later(wish);
     }
-    std::ranges::sort(change_.as_they_are);
+    if (decide_.at) inherit_chains_as_they_are();
+    sort_and_drop_repeats(change_.as_they_are);
     const auto is_move = [&](const Wish& wish) {
       return wish.put != nullptr && takes_part(wish) && (goes_beside(wish) || wish.is_carried_over());
     };
@@ -180,6 +202,21 @@ class Ledger::Decision {
   [[nodiscard]] ChangeId change_behind(const ChainPtr& chain) const {
     if (!chain || chain->failed_change || ledger_.change_store_.find_open(tables_, chain->last_change)) return 0;
     return chain->state == State::retired || chain->last_change <= chain->spec_revision ? chain->last_change : 0;
+  }
+
+  // A timed request that changes nothing must still hold at its time, whatever is put before then. So its chains are
+  // noted in a change that has no member yet, unless one has them all already.
+  ChangeId keep_as_they_are(Outcome& outcome) {
+    for (const ChangePtr& known : ledger_.changes_set_for(change_.at->wall_us)) {
+      const auto is_kept = [&](const std::string& id) { return keeps(*known, *ledger_.find(id)); };
+      if (std::ranges::all_of(change_.as_they_are, is_kept)) return known->id;
+    }
+    // A change is named by a revision, so one status is issued again.
+    open_change();
+    const ChainPtr chain = ledger_.find(change_.as_they_are.front());
+    const ChainPtr reissued = ledger_.store_status(chain, *chain, Telling::nothing);
+    for (ChainPtr& status : outcome.statuses) status = status->id() == chain->id() ? reissued : status;
+    return change_.id;
   }
 
   // A request that changes nothing is answered with the change that has done what it asks.

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>
 
+#include "ledger/candidate.h"
 #include "ledger/checks.h"
 #include "ledger/ledger.h"
 
@@ -68,9 +69,16 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
     if (wish.candidate != nullptr && wish.put == nullptr && !decide.at)
       wish.is_met &= changes[wish.candidate->change].has_put;
   }
+  // A timed request also asks for more if it names a chain as it is, of which the change that it repeats knows nothing.
+  const ChangePtr repeated = decide.at && changes.size() == 1 && ledger.tables().feature_version >= kChangesKeepEvidence
+                                 ? ledger.find_change(changes.begin()->first)
+                                 : nullptr;
+  const auto is_news = [&](const Wish& wish) {
+    return !wish.is_met ||
+           (repeated && wish.put != nullptr && wish.candidate == nullptr && !keeps(*repeated, *wish.chain));
+  };
   // Retires alone end no change, and simply take their chains out of it.
-  const bool asks_more =
-      !std::ranges::all_of(wishes, &Wish::is_met) && (decide.at || std::ranges::any_of(wishes, &Wish::put));
+  const bool asks_more = std::ranges::any_of(wishes, is_news) && (decide.at || std::ranges::any_of(wishes, &Wish::put));
   for (Wish& wish : wishes) {
     wish.supersedes = asks_more && wish.candidate != nullptr &&
                       changes[wish.candidate->change].chains == ledger.chains_left_in(wish.candidate->change);

@@ -4,30 +4,12 @@
 #include <algorithm>
 #include <iterator>
 
-#include "model/segment.h"
+#include "model/picture_overlap.h"
 
 namespace hollowmere::planner {
 namespace {
 
 constexpr std::int32_t kPhasesToTry = 4;
-
-// By how much the first picture on `next` is wanted too soon after the last one on `old`.
-Micros overlap_us(const Plant& plant, const Grant& old, const Grant& next) {
-  if (!old.attached || old.period_us != next.period_us || old.rate != next.rate || old.release_us <= next.release_us)
-    return 0;
-  const Micros slot_us = plant.timing().slot_us;
-  Micros most_us = 0;
-  for (const Segment& last : segments_of(old.hops)) {
-    if (!plant.is_hosted(last.sender(plant))) continue;
-    const Micros rested =
-        last.run().first + last.run().count + ceil_div(last.hops.front().frame_bytes, last.run().amount);
-    for (const Segment& first : segments_of(next.hops)) {
-      if (first.sender(plant) == last.sender(plant))
-        most_us = std::max(most_us, (rested - first.run().first) * slot_us - next.period_us);
-    }
-  }
-  return most_us;
-}
 
 }  // namespace
 
@@ -47,7 +29,7 @@ Plan in_time_for_cameras(const Plant& plant, const Spec& spec, const PlanOptions
   const auto least_overlap_us = [&](const Plan& found) {
     Micros least_us = kNever;
     for (const GrantPtr& old : present)
-      least_us = std::min(least_us, overlap_us(plant, *old, *std::get<0>(found).front()));
+      least_us = std::min(least_us, picture_overlap_us(plant, *old, *std::get<0>(found).front()));
     return least_us;
   };
   const Micros too_soon_us = least_overlap_us(plan);

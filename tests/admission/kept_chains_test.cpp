@@ -1,0 +1,30 @@
+// A timed change brings back only a spec that a client could ask for too.
+
+#include "bench.h"
+
+namespace hollowmere::admission {
+namespace {
+
+using namespace hollowmere::testing;
+
+TEST(TimedChange, N1975SetsNoRevokedSpecAgainWhoseCameraHasLeftThePlant) {
+  Layout layout = small_layout();
+  const auto spare = static_cast<NodeIndex>(layout.nodes.size());
+  layout.nodes.push_back({"spare"});
+  layout.links.push_back({"to-spare", spare, kSwitch, 1'000, 1, 125'000});
+  Bench bench(layout);
+  Spec spec = chain_spec("c", 1'000);
+  spec.source = spare;
+  ASSERT_EQ(bench.put(spec), nullptr);
+  ASSERT_EQ(bench.put(spec, 100 * kSecond), nullptr);
+  ASSERT_EQ(bench.ledger.instants().size(), 1);
+  bench.judge(node_part(spare), Condition::failed);
+  ASSERT_EQ(bench.ledger.find("c")->state, State::revoked);
+  ASSERT_FALSE(bench.leader.apply({bench.checked(small_layout())}).refusal);
+  spec.source = kCamera;
+  ASSERT_EQ(bench.put(spec), nullptr);
+  EXPECT_FALSE(bench.ledger.find("c")->timed);
+}
+
+}  // namespace
+}  // namespace hollowmere::admission
