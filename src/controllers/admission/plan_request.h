@@ -37,7 +37,9 @@ struct Request {
   std::vector<ChainPtr> present;   // for each step: its chain's status; null if unknown, or retired by an earlier step
   std::vector<bool> unchanged;     // as Ledger::unchanged
   std::vector<GrantPtr> reusable;  // as Ledger::reusable
-  std::vector<RefusalPtr> mismatches;   // as Ledger::mismatch and Ledger::untimely; only in a dry run
+  std::vector<RefusalPtr> mismatches;  // as Ledger::mismatch and Ledger::untimely; only in a dry run
+  // For each step of a dry run: the ledger's refusal if its chain's present room is taken. Usually null.
+  std::vector<RefusalPtr> if_interrupted;
   absl::flat_hash_set<GrantId> closed;  // those grants of `present` whose paths take no new ones
   ledger::NominationPtr nomination;     // one of those for its ids, or null
   std::vector<GrantPtr> nominated;      // the room of those; the planner has them booked, as holds

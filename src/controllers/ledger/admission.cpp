@@ -9,6 +9,7 @@
 #include "ledger/conditions.h"
 #include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
+#include "ledger/kept_chains.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
 #include "ledger/state_rules.h"
@@ -91,10 +92,7 @@ RefusalPtr harm_to_timed_change(const Ledger& ledger, const Wishes& wishes,
     };
     const ChangePtr timed = ledger.change_that_keeps(*wish.chain);
     if (!timed || std::ranges::none_of(wish.chain->committed().grants, is_taken)) continue;
-    return make_refusal(Reason::change_open,
-                        fmt::format("it needs the room of chain {}, whose present spec change {} has set for its time; "
-                                    "cancel that change first",
-                                    wish.chain->id(), timed->id));
+    return room_is_kept(wish.chain->id(), *timed);
   }
   return nullptr;
 }

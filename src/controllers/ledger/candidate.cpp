@@ -260,6 +260,16 @@ bool is_in(const Chain& chain, ChangeId change) {
          (chain.timed && chain.next().change == change);
 }
 
+std::vector<GrantPtr> place_in_use(const Version& version) {
+  std::vector<GrantPtr> grants;
+  if (version.state == State::displaced) return grants;
+  for (const Holding& holding : version.grants) {
+    if (holding.phase != Phase::draining && (grants.empty() || holding.twin == version.grants.front().id))
+      grants.push_back(holding.grant);
+  }
+  return grants;
+}
+
 bool keeps(const Change& timed, const Chain& chain) {
   if (!std::ranges::binary_search(timed.as_they_are, chain.id())) return false;
   const Version& committed = chain.committed();

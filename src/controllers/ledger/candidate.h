@@ -50,6 +50,9 @@ RefusalPtr no_result(const std::string& id, std::string_view cause);
 // Whether the timed change asks for the chain as it was when that was set, and the chain is still so.
 bool keeps(const Change& timed, const Chain& chain);
 
+// The version's best grant and the twins of that. Empty if it has no place.
+std::vector<GrantPtr> place_in_use(const Version& version);
+
 // Makes the immediate candidate's version the committed one, or retires the chain. The chain leaves the change.
 void commit(const Tables& tables, Draft& chain);
 // The chain leaves that candidate's change, and goes on with its committed version.

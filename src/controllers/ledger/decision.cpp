@@ -8,6 +8,7 @@
 #include "base/sorted.h"
 #include "ledger/candidate.h"
 #include "ledger/duty.h"
+#include "ledger/kept_chains.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
 #include "ledger/state_rules.h"
@@ -43,8 +44,9 @@ class Ledger::Decision {
     const bool only_keeps =
         change_.chains.empty() && !change_.as_they_are.empty() && std::ranges::none_of(wishes_, &Wish::candidate);
     if (const ChangeId id = only_keeps ? keep_as_they_are(outcome) : finish_change(); id != 0) outcome.changes = {id};
-    for (const Wish& wish : wishes_) {
-      if (const ChangePtr timed = change_to_join(wish)) join(*timed, *wish.chain);
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      if (const ChangePtr timed = change_to_join(ledger_, decide_, wishes_[index]))
+        outcome.statuses[index] = ledger_.join(*timed, wishes_[index].chain->committed());
     }
     ledger_.being_made_ = 0;
     return outcome;
@@ -98,49 +100,6 @@ class Ledger::Decision {
     if (!wish.chain || wish.is_paired || (wish.candidate != nullptr && wish.is_met)) return false;
     if (wish.put != nullptr) return needs_no_plan(decide_, wish);
     return wish.chain->committed().state == State::retired && wish.chain->immediate() == nullptr;
-  }
-
-  // A request that retires the chain and puts it again ends its timed change, and so joins none.
-  [[nodiscard]] ChangePtr change_to_join(const Wish& wish) const {
-    if (decide_.at || wish.put == nullptr || !wish.chain || needs_no_plan(decide_, wish) ||
-        (wish.is_paired && !wish.put->interrupt))
-      return nullptr;
-    return ledger_.change_that_keeps(*wish.chain);
-  }
-
-  // The request has changed a chain that a timed change was to leave as it is. So the chain joins that change, which
-  // brings back what it had. Its former grants serve for that, since a chain's grants share their slots.
-  void join(const Change& timed, const Chain& former) {
-    const std::vector<std::string>& others = timed.chains;
-    Change joined = timed;
-    if (std::ranges::count(joined.chains, former.id()) == 0) joined.chains.push_back(former.id());
-    std::erase(joined.done_at_once, former.id());
-    joined.has_programs |= former.spec->attached;
-    const ChangePtr change = ledger_.change_store_.store(tables_, std::move(joined));
-    if (const ChainPtr other = others.size() == 1 ? ledger_.find(others[0]) : nullptr;
-        other && other->timed && other->next().change == change->id) {
-      Draft chain(*other);
-      chain.timed->is_alone = false;
-      ledger_.publish(other, std::move(chain), Telling::nothing);
-    }
-    const ChainPtr before = ledger_.find(former.id());
-    Draft chain(*before);
-    const bool retires = former.committed().state == State::retired;
-    chain.timed = {.change = change->id, .kind = retires ? Candidate::retire : Candidate::put};
-    if (!retires) set_again(former.committed(), chain);
-    follow(tables_, chain, *change);
-    ledger_.publish(before, std::move(chain));
-  }
-
-  void set_again(const Version& former, Draft& chain) {
-    Version& version = chain.timed->version.emplace(new_version({former.spec}));
-    std::tie(version.is_held, version.is_candidate, version.has_frames) = std::tuple(true, true, false);
-    std::vector<GrantPtr> grants = place_in_use(former);
-    for (GrantPtr& grant : grants) grant = std::make_shared<const Grant>(*grant);
-    if (!grants.empty() && ledger_.book_all(grants)) return ledger_.add_grants(chain, version, grants);
-    version.has_no_place = true;
-    version.trouble = make_refusal(Reason::path_failed, "its path is lost");
-    version.displacement = former.displacement.value_or(Displacement{node_part(former.spec->source), tables_.time_us});
   }
 
   // A request supersedes a timed change by naming its members. The chains that it only keeps show in no status, so no
@@ -339,16 +298,6 @@ class Ledger::Decision {
   [[nodiscard]] std::vector<GrantPtr> lost_place(const Wish& wish) const {
     if (takes_old_room(decide_, wish)) return (*wish.chain->old_room)->grants;
     return is_in_the_way(wish) ? place_in_use(wish.chain->committed()) : std::vector<GrantPtr>();
-  }
-
-  static std::vector<GrantPtr> place_in_use(const Version& version) {
-    std::vector<GrantPtr> grants;
-    if (version.state == State::displaced) return grants;
-    for (const Holding& holding : version.grants) {
-      if (holding.phase != Phase::draining && (grants.empty() || holding.twin == version.grants.front().id))
-        grants.push_back(holding.grant);
-    }
-    return grants;
   }
 
   void keep_old_room() {

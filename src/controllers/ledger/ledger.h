@@ -163,6 +163,8 @@ class Ledger {
   ChangePtr take_step(const Change& change, Event event);
   bool drive(ChangeId id, Event event);
   void overtake(const ChainPtr& chain, ChangeId timed);
+  ChainPtr join(const Change& timed, const Version& former);
+  void pass_on_kept_chains(const Change& timed, std::span<const ChainPtr> members);
   void await_former_chains(const Change& change);
   void publish_following(const ChainPtr& before, const Change& change);
   [[nodiscard]] Stamp stamp_of_switch(const Change& timed) const;
