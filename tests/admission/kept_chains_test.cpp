@@ -26,5 +26,25 @@ TEST(TimedChange, N1975SetsNoRevokedSpecAgainWhoseCameraHasLeftThePlant) {
   EXPECT_FALSE(bench.ledger.find("c")->timed);
 }
 
+TEST(TimedChange, N1984ADryRunRefusesToInterruptAChainThatItKeeps) {
+  Bench bench;
+  Spec spec = chain_spec("c");
+  spec.stages[0].on = {kEdgeA};
+  ASSERT_EQ(bench.put(spec), nullptr);
+  ASSERT_EQ(bench.put(spec, 100 * kSecond), nullptr);
+  spec.release_us = 5'000;
+  spec.deadline_us = 20'000;
+  const ledger::Put put{.spec = share(spec), .interrupt = true};
+  Request request{.decide = {.steps = {put}}, .dry_run = true};
+  read_ledger(bench.ledger, request);
+  planner::Planner planner = job_pool::planner_for(bench.ledger.tables());
+  job_pool::Progress progress;
+  plan_request(planner, request, progress);
+  const RefusalPtr foreseen = preview(request).at(0).refusal;
+  ASSERT_NE(foreseen, nullptr);
+  EXPECT_EQ(foreseen->reason, Reason::change_open);
+  EXPECT_EQ(bench.put(put)->message, foreseen->message);
+}
+
 }  // namespace
 }  // namespace hollowmere::admission

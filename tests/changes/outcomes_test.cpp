@@ -99,6 +99,50 @@ TEST_F(Changes, N1872ARepeatedTimedRequestMayAddAChainAsItIs) {
   EXPECT_EQ(chain("a")->next().change, timed);
 }
 
+class TwoShifts : public Rehearsed {
+ protected:
+  void SetUp() override {
+    Rehearsed::SetUp();
+    second = ask({put_of("a", "v3", kEdgeB)}, kLatest);
+    put_back();
+  }
+  void put_back() {
+    ask({put_of("a", "v0")});
+    obey(ledger, "a");
+    pass(kSecond);
+    ASSERT_EQ(model_of(chain("a")->committed()), "v0");
+  }
+  void expect_the_second_to_hold() {
+    ledger.advance(kLatest.plant_us);
+    obey(ledger, "a");
+    EXPECT_EQ(state(second), ChangeState::committed);
+    EXPECT_EQ(model_of(*chain("a")), "v3");
+  }
+
+  static constexpr Instant kLatest{2 * kLater.plant_us, 2 * kLater.wall_us};
+  ChangeId second = 0;
+};
+
+TEST_F(TwoShifts, N1983TheSecondKeepsAChainThatTheFirstHasPutBack) {
+  ledger.advance(kLater.plant_us);
+  for (const char* line : kLines) obey(ledger, line);
+  pass(kSecond);
+  ASSERT_EQ(state(timed), ChangeState::committed);
+  put_back();
+  expect_the_second_to_hold();
+}
+
+TEST_F(TwoShifts, N1983AndOneThatTheFirstWasToPutBack) {
+  ledger.apply({Cancel{.change = timed}});
+  obey(ledger, "a");
+  expect_the_second_to_hold();
+}
+
+TEST_F(Rehearsed, N1987APutIsRefusedIfItsWayBackCannotBeReadyInTime) {
+  ledger.advance(kLater.plant_us - 200 * kMillisecond);
+  EXPECT_EQ(refusal_of(request({put_of("a", "v0")})), Reason::change_open);
+}
+
 TEST_F(Rehearsed, N1982ACorrectionKeepsTheChainsThatItDoesNotName) {
   const ChangeId corrected = ask({put_of("b", "v2")}, kLater);
   ask({put_of("a", "v0")});

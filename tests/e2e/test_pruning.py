@@ -112,6 +112,18 @@ class AttachedSuccessors(lines.Line):
         time.sleep(1)  # for the command to see that too
         return command
 
+    def test_n1986_an_atomic_prune_corrects_its_own_open_change(self):
+        self.stop_old_line()
+        self.apply([attached("old", "v2"), simulated("extra")], *PRUNE, "--atomic", "--timeout", "1s", expect=5)
+        self.apply(attached("old", "v3"), *PRUNE, "--atomic", "--timeout", "1s", expect=5)
+        self.assertEqual((self.status("old")["spec"]["stages"][0]["program"], self.states("extra")),
+                         ("v3", ["retired"]))
+
+    def test_n1985_a_plan_calls_the_rollback_of_a_trial_a_change(self):
+        self.stop_old_line()
+        self.apply(attached("old", "v2"), "--no-wait")
+        self.cluster.cli("plan", "-f", self.file(attached("old", "v1")), expect=1)
+
     def test_n1660_nothing_is_pruned_for_one_that_is_retired_meanwhile(self):
         command = self.begin_prune(self.new)
         self.cluster.cli("retire", "new")

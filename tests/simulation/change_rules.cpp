@@ -231,6 +231,12 @@ void ChangeRules::review(const std::string& id) {
   SpecPtr expected = account.committed;
   std::optional<SpecPtr> next;
   std::vector<SpecPtr> in_force{account.committed};
+  // A chain that has joined one timed change passes to the next that has asked for it as it was.
+  for (auto& [timed_id, timed] : changes_) {
+    const auto kept = timed.as_they_are.find(id);
+    if (kept != timed.as_they_are.end() && status->timed && status->next().change == timed_id)
+      timed.wishes.try_emplace(id, Wish{kept->second, world_.now(), false, kept->second});
+  }
   for (const auto& [change_id, change] : changes_) {
     const auto wish = change.wishes.find(id);
     if (wish == change.wishes.end()) continue;

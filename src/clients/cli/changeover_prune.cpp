@@ -63,7 +63,7 @@ Changeover::Extras Changeover::conditions_of_whole(std::span<Item* const> items)
   if (std::ranges::none_of(items, [](const Item* item) { return item->change.pruned; })) return extras;
   const Routes pruned = pruned_routes();
   for (const Item* item : items) {
-    if (!item->change.spec || !is_in_force(item->before)) continue;
+    if (!item->change.spec || !is_in_force(item->before) || item->alters_open) continue;
     if (flag_of(item->before, "successor") || (is_attached(item->before) && pruned.contains(route_of(item->before))))
       extras.if_chains.push_back({item->change.id, "tried"});
   }
@@ -99,6 +99,15 @@ bool Changeover::can_prune_later(std::span<Item* const> items) {
   const auto is_pruned_already = [](const Item* item) {
     return item->change.pruned && (!item->was_live || flag_of(item->before, "retiring"));
   };
+  // An open change can only be replaced whole, so the chains that it has go together.
+  std::set<ChangeId> corrected;
+  for (const Item* item : others) {
+    if (item->alters_open) corrected.insert(immediate_change_of(item->before));
+  }
+  const auto is_in_a_corrected_change = [&](const Item* item) {
+    return item->change.pruned && corrected.contains(immediate_change_of(item->before));
+  };
+  if (std::ranges::any_of(items, is_in_a_corrected_change)) return false;
   const bool has_other_successor =
       has_times_to_set() || (std::ranges::any_of(others, has_begun) && std::ranges::none_of(items, is_pruned_already));
   return !is_timed() && has_other_successor && others.size() < items.size() && advised(others, true).empty();

@@ -13,6 +13,7 @@
 #include "ledger/conditions.h"
 #include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
+#include "ledger/kept_chains.h"
 #include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosts.h"
@@ -198,6 +199,17 @@ void read_conflicts(const ledger::Ledger& ledger, Request& request) {
   }
 }
 
+// For a dry run.
+void read_kept_chains(const ledger::Ledger& ledger, Request& request) {
+  request.if_interrupted.clear();
+  for (const ledger::Wish& wish : ledger::wishes_of(ledger, request.decide)) {
+    RefusalPtr& mismatch = request.mismatches[request.if_interrupted.size()];
+    if (!mismatch) mismatch = ledger::too_late_to_join(ledger, request.decide, wish);
+    const ledger::ChangePtr timed = ledger::change_to_join(ledger, request.decide, wish);
+    request.if_interrupted.push_back(timed ? ledger::room_is_kept(wish.chain->id(), *timed) : nullptr);
+  }
+}
+
 // A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
   const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
@@ -356,6 +368,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }
   if (request.dry_run) read_conflicts(ledger, request);
+  if (request.dry_run) read_kept_chains(ledger, request);
   decide.moves.clear();
   read_nominations(ledger, request);
   decide.plant_version = tables.plant_version;
@@ -429,7 +442,11 @@ std::vector<Result> preview(const Request& request) {
     if (!result.refusal && put != nullptr && put->refusal) result.refusal = *put->refusal;
     if (result.refusal) continue;
     const ChainPtr& present = request.present[index];
-    if (present && (put != nullptr ? request.unchanged[index] : present->state == State::retired)) {
+    const bool is_unchanged = present && (put != nullptr ? request.unchanged[index] : present->state == State::retired);
+    if (is_unchanged && put != nullptr && !request.decide.at && *present->spec != *put->spec) {
+      // It needs no plan, but takes the chain back from an open change.
+      result.status = std::make_shared<const Chain>(Chain{present->committed()});
+    } else if (is_unchanged) {
       result.status = present;
     } else if (put == nullptr) {
       result.status = std::make_shared<const Chain>(Chain{{present->spec, State::retired}});
@@ -438,6 +455,10 @@ std::vector<Result> preview(const Request& request) {
           put->interrupt && present && std::ranges::any_of(present->grants, [&](const Holding& holding) {
             return holding.phase == Phase::active && !holding.is_held && request.reused.contains(holding.grant);
           });
+      if (result.interrupted && request.if_interrupted[index]) {
+        result = {.refusal = request.if_interrupted[index]};
+        continue;
+      }
       Chain planned{{put->spec}};
       for (const GrantId id : put->keeps) {
         planned.state = present->state;

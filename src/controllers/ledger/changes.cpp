@@ -132,6 +132,8 @@ bool Ledger::drive(ChangeId id, Event event) {
     for_each_member([&](const ChainPtr& chain) { overtake(chain, id); });
     stamp_ = stamp_of_switch(*before);
   }
+  std::vector<ChainPtr> members;
+  if (!before->as_they_are.empty()) for_each_member([&](const ChainPtr& chain) { members.push_back(chain); });
   const ChangePtr change = take_step(*before, std::move(event));
   const bool has_moved_on = change && change->state != before->state;
   if (has_moved_on) for_each_member([&](const ChainPtr& chain) { publish_following(chain, *change); });
@@ -143,6 +145,7 @@ bool Ledger::drive(ChangeId id, Event event) {
         drive(id, {Event::result});
     });
   }
+  if (has_moved_on && change->state > ChangeState::armed) pass_on_kept_chains(*before, members);
   stamp_ = stamp;
   return has_moved_on;
 }

@@ -44,9 +44,8 @@ class Ledger::Decision {
     const bool only_keeps =
         change_.chains.empty() && !change_.as_they_are.empty() && std::ranges::none_of(wishes_, &Wish::candidate);
     if (const ChangeId id = only_keeps ? keep_as_they_are(outcome) : finish_change(); id != 0) outcome.changes = {id};
-    for (std::size_t index = 0; index < wishes_.size(); ++index) {
-      if (const ChangePtr timed = change_to_join(ledger_, decide_, wishes_[index]))
-        outcome.statuses[index] = ledger_.join(*timed, wishes_[index].chain->committed());
+    for (const Wish& wish : wishes_) {
+      if (const ChangePtr timed = change_to_join(ledger_, decide_, wish)) ledger_.join(*timed, wish.chain->committed());
     }
     ledger_.being_made_ = 0;
     return outcome;

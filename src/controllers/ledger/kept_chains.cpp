@@ -23,6 +23,19 @@ RefusalPtr room_is_kept(const std::string& id, const Change& timed) {
                                   id, timed.id));
 }
 
+bool has_time_to_join(const Tables& tables, const Change& timed, const Chain& chain) {
+  return tables.time_us + notice_for(chain) <= timed.at->plant_us;
+}
+
+RefusalPtr too_late_to_join(const Ledger& ledger, const Decide& decide, const Wish& wish) {
+  const ChangePtr timed = change_to_join(ledger, decide, wish);
+  if (!timed || has_time_to_join(ledger.tables(), *timed, *wish.chain)) return nullptr;
+  return make_refusal(Reason::change_open,
+                      fmt::format("change {} asks for chain {} as it is, and its time is too near to put that back; "
+                                  "send this again after that time",
+                                  timed->id, wish.chain->id()));
+}
+
 // The change is to bring back `former`. Copies of its grants serve for that, since a chain's grants share their slots.
 ChainPtr Ledger::join(const Change& timed, const Version& former) {
   const std::vector<std::string>& others = timed.chains;
@@ -69,7 +82,9 @@ void Ledger::pass_on_kept_chains(const Change& timed, std::span<const ChainPtr> 
     const std::optional<Version>& asked = (*member->versions)->timed->version;
     const auto notes_it = [&](const auto& entry) {
       const ChangePtr next = change_store_.find_open(tables_, entry.second);
-      return (!asked || next->id < asked->generation) && std::ranges::binary_search(next->as_they_are, member->id());
+      // It must have asked for the same, so it was set while the chain was still as both found it.
+      return (asked ? next->id < asked->generation : next->id > timed.id) && has_time_to_join(tables_, *next, *chain) &&
+             std::ranges::binary_search(next->as_they_are, member->id());
     };
     const auto next = std::ranges::find_if(change_store_.keeping(), notes_it);
     if (next == change_store_.keeping().end()) continue;

@@ -1,0 +1,11 @@
+# N1987: a chain joined a timed change too late, or not at all
+
+**Found by** an independent tester, which is a model. These were leads from reading, and from a random load that lost a first frame in 4 of 630 joins.
+
+**Cause.** A put on a chain that a timed change keeps got no check of the notice that the way back needs. A put that waits for room did not join at all.
+
+**Fix.** Such a put gets `change_open` in the last second before the time. A put that waits for room joins a timed retire.
+
+**Test.** `Rehearsed.N1987…`. It was written with the fix, and not run without it. The put that waits has no test, and the lost frame was not reproduced.
+
+**Not changed.** The answer to such a put lacks `next`, which the chain's next revision has. Answering with that one failed the simulation's check that a put gets the status of its own revision.
