@@ -88,6 +88,28 @@ TEST_F(BadWays, LeaveAChainOnTheFallbackAroundTheAgentAtTheirEnd) {
   EXPECT_EQ(state("p"), State::running);
 }
 
+// N1314. Two chains have their fallbacks in the same slots, and there is no other room.
+TEST_F(BadWays, ThatMayTurnOutSilentTakeNoOtherChainsReserveAtOnce) {
+  for (const char* id : {"a", "b", "c"}) retire(id);
+  for (const char* id : {"p", "q"}) {
+    Spec spec = chain_spec(id);
+    spec.protection = Protection::edge;
+    const auto planned = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+    leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = planned}}, .plant_version = 1}});
+    start(id);
+  }
+  const GrantPtr lossy = ledger.find("p")->grants.front().grant;
+  leader.apply({SetMode{{part_of(jobs_of(*lossy).front().resource)}, Mode::cordoned}});
+  judge_way(undirected(*way_of(ledger.plant(), segment_at(lossy->hops, 0))), Condition::degraded);
+  leader.mend();
+  EXPECT_FALSE(ledger.find("q")->protection_missing);
+  leader.pass(500 * kMillisecond);
+  leader.mend();
+  EXPECT_TRUE(ledger.find("q")->protection_missing);
+  start("p");
+  EXPECT_NE(ledger.find("p")->grants.front().grant, lossy);
+}
+
 // N1606
 TEST(PassiveCable, IsScarceOnceAnotherChainsRateIsBookedOnIt) {
   Layout layout = small_layout();

@@ -82,6 +82,13 @@ bool can_wait_for_verdict(const Need& need) {
   return need.verdict == Condition::suspect && (need.kind == Need::carried || !need.version->has_frames);
 }
 
+// A passive part that has just failed may first be reported as one way's loss of frames. Other chains' fallbacks then
+// carry unknown to the ledger, so none is made a grant at their cost until the silences have had time to be reported.
+bool may_be_a_silence(const Need& need) {
+  return need.kind == Need::escape && need.fallback != nullptr &&
+         std::ranges::any_of(need.best->grant->hops, &Hop::is_paced);
+}
+
 // Whether the chain has got the task's grants, or has been revoked if it found none on its last chance.
 bool is_carried_out(const Task& task, const Chain* chain) {
   if (chain == nullptr) return false;
@@ -406,6 +413,8 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     if (entry.failed_checks > 0 && !tasks.empty()) break;
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
       entry.waits_until = now + patience_with_doubt(tables, *need, entry.needs_since_us, now_us);
+    if (time_passes_ && need && may_be_a_silence(*need) && !entry.waits_until)
+      entry.waits_until = now + timers::kMostPatience;
     tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);

@@ -580,13 +580,16 @@ void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task&
 void Round::write_item(job_pool::Workspace& workspace, Task& task) {
   task.awaits_drains = options_.next_drained_us && awaits_drains(task.need, time_us_, *options_.next_drained_us);
   if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
+  const bool spares_reserve = task.need.kind == Need::escape && task.need.fallback != nullptr && task.may_wait;
+  if (task.result == Result::no_room && spares_reserve) task.result = Result::in_doubt;
   if (task.result == Result::in_doubt) return;
   const Version& version = *task.need.version;
   ledger::Repair::Item item{.id = version.id(),
                             .spec_revision = version.spec_revision,
                             .generation = version.generation,
                             .is_loser = task.is_loser};
-  item.promotes = task.promotes = task.result != Result::untried && can_promote(*workspace.view, task.need);
+  item.promotes = task.promotes =
+      task.result != Result::untried && !spares_reserve && can_promote(*workspace.view, task.need);
   if (task.result == Result::placed) {
     item.grants = task.grants;
     item.replaces = task.replaces;
