@@ -16,3 +16,7 @@ A witness now keeps each state that may still be chosen, and not only the likeli
 **Cost.** One small parcel on each grant in a period in which a state comes from another node than the last one did, or is overtaken. In steady running there is none. It is sent from feature version 5 on.
 
 **What it rests on.** If the preferred copy is lost, the notice is lost on every grant, and the power fails, all in one period, the witnesses still name the wrong turn.
+`LostNotices.N1330*` shows that, and is marked as expected to fail.
+
+**No rule of the witnesses can close it.** They then remember just what they would if the preferred copy had been heard and only the power had failed. That is a single failure, so they must go on with its state.
+The keeper would have to wait for an answer to its notice. But it sends one in each move and each switch to a standby, where no frame may be lost and the proof has no time for a round trip.

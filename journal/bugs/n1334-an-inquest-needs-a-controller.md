@@ -10,3 +10,8 @@ The keeper's 2 s also ran while no controller served it, and the state then bega
 The chain still gives no result until a controller is back, and says `running` meanwhile. `DescentWithoutControllers.N1334*` shows that, and is marked as expected to fail.
 
 We looked at asking the witnesses over the grant's own hops. But the keeper also needs the ledger to record its claim before it serves, or a quick swap of machines would bring an old state back ([N1042](n1042-old-state-comes-back.md)). So it needs a controller for some milliseconds after its table, as every new agent does for the table itself.
+
+We then let the keeper take its verdict without waiting for its claim. The marked test showed the same, since the questions still need a controller.
+
+**No design closes this.** If the controllers fail a moment earlier, the agent gets no table, and a chain without any state says `running` with no result too. Only a majority can change a status, and only a majority can answer a read of it.
+Asking over the grant's hops would shorten the time for which a controller is needed by a few milliseconds, and give up the claim's protection for that.

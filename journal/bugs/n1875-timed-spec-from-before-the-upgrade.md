@@ -11,3 +11,10 @@
 **Test.** `StateNaming.N1875*`.
 
 **What is left.** A change that is made before the upgrade has finished goes by position, as on 0.5.0.
+A second test of that name shows it, and is marked as expected to fail.
+
+| Option, on paper | Against |
+|---|---|
+| Name the states before the version rises | An agent of 0.5.0 ignores the names. Between it and a new one no state would fit, and the chain would give no result. |
+| Let an upgraded keeper swap the states at the switch | The sink's agent may be one of those that are still old, and so may the leader. Then only 0.5.0's code runs. |
+| Abort such a change when an upgraded controller leads | A timed change that has been armed must be made, since the line's product changes with it. |

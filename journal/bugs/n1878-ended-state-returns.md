@@ -22,3 +22,4 @@ It repeats that claim until it is taken, also after its own restart.
 **Cost.** One more entry in the log when a state ends, and the chain's grants are sent again. A claim lists the last 48 endings.
 
 **What it rests on.** The notice is lost on every grant, and the power fails before a controller has the claim. To close that, the sink would have to wait for a controller before it hears a new spec's first result, and a timed change must work without one.
+`LostNotices.N1878*` shows that, and is marked as expected to fail.
