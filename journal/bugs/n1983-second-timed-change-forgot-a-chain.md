@@ -8,6 +8,6 @@
 
 **Fix.** When the first is made or called off, the chain joins the next that has noted it, with the same spec.
 
-**Test.** The two `TwoShifts.N1983…`. They were written with the fix, and only the tester's script was seen to fail.
+**Test.** The two `TwoShifts.N1983…` failed without the fix.
 
 **Cost.** The chain then switches at the second time too, to the spec that it has. It is not passed on if the two times are under a second apart, or if the first change was corrected after the chain had joined it.

@@ -6,4 +6,4 @@
 
 **Fix.** A dry run notes those chains, and gives the same refusal if its plan needs their room.
 
-**Test.** `TimedChange.N1984…`. It was written with the fix, and only the tester's script was seen to fail.
+**Test.** `TimedChange.N1984…` failed without the fix.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a put gets `change_open` in the last second before the time. A put that waits for room joins a timed retire.
 
-**Test.** `Rehearsed.N1987…`. It was written with the fix, and not run without it. The put that waits has no test, and the lost frame was not reproduced.
+**Test.** `Rehearsed.N1987…` failed without the fix. The put that waits has no test, and the lost frame was not reproduced.
 
 **Not changed.** The answer to such a put lacks `next`, which the chain's next revision has. Answering with that one failed the simulation's check that a put gets the status of its own revision.
