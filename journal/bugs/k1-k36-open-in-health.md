@@ -30,6 +30,7 @@ K1 and K2 were [repeated and mended](../bursts-and-elections.md).
 | **Keep reading the clock, and only withhold it** | Chosen. A real pause costs one round trip. |
 
 Some gap has to pass unasked, since a thread always sleeps between two events, so a shorter jump is a limit. I chose 100 ms, which is what agents call a step, and did not measure what a lower bound would cost a busy leader.
+We later tried 30 ms. The seed with a jump of 57 ms then passed, and so did 150 seeds each of `--clocks` and `--drills`. It was not kept, since it only moves the limit, and its cost to a busy leader on real hosts is still not measured.
 A controller that reaches no other cannot tell at all. The tests are in `Offers` of `health_test` and in `test_clock_limits.py`, and the simulation's `--clocks` now steps the leader too.
 
 **K26 and K27 are limits of any system,** and promise 6 assumes both away. With one follower stopped, no decision can be saved on a majority faster than the other follower runs, and acting before it is saved breaks promises 1 and 3.
