@@ -25,4 +25,4 @@ so the ledger did not know that one of those was carrying. Its chain was displac
 
 **Cost.** With no free room, a protected chain stays on a lossy way for that much longer.
 
-On 1ef62254's code just before its last rebase, the disabled test of that ring showed N1312 in seeds 204 and 441, and the deaf node in 374. That run was cut short. With both fixes 204 and 441 pass, and 374 still fails.
+On 1ef62254's code just before its last rebase, the disabled test of that ring showed N1312 in seeds 204 and 441, and the deaf node in 374. That run was cut short. With both fixes 204 and 441 pass. Four of its 2,000 runs still fail, each by one to four cycles: 374, and three that were not traced, nor run without the fixes.

@@ -14,4 +14,4 @@ Three overruns still fail a trial, as the rules of changes demand.
 **Tests.** `SickCopy` in `tests/simulation/last_copy_test.cpp`, and `AnOverrunSaysWhetherTheFrameWasRead` in `tests/attachment/deaths_test.cpp`.
 
 **What is left.** A copy that has had no other frames, and first hangs on the new spec's, looks just like a deadly recipe. The fallback could start where nothing else needs its copy, but only its own agent knows that, and no message tells it why it was started.
-`--seed 7 --controllers 5 --mix --states --with attached` is such a case, and is listed in `tests/simulation/open_seeds.cpp`.
+`SickCopy.NorDoesOneThatHasHadNoOtherFrames` is marked as expected to fail.

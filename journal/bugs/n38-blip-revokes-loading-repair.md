@@ -13,3 +13,4 @@ its room, and keeps no request waiting.
 
 **Cost and limits.** If the agent stays away past the end of the load, the chain is still revoked, though its frames may flow. No controller
 can know, and promise 6 asks for an end.
+`ARepairThatHasLoadedIsNotRevokedForAnAgentThatIsOnlyOutOfTouch` is marked as expected to fail.

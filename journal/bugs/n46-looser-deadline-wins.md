@@ -12,3 +12,5 @@
 
 **Cost and limits.** Each deadline makes a round of its own. So from 1.5 s after the failure the leader looks at priorities alone, and keeps
 the two seconds. The rule waits for feature version 3.
+
+That limit has gone with [the final solve](../final-solve.md), but for failures of over 512 chains. `Order.TheTighterDeadlineAlsoTakesOverARepairAtALateVerdict` passed when it was written.

@@ -12,6 +12,7 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 
 **Still possible.** A repair that was made before the controllers' absence can lose its flag during it. I tried renewing the flags when a final verdict comes more than 1.6 s late. That kept the higher priority, in about 45 lines.
 But it takes back a repair after its own two seconds, which `ARepairDoesNotGiveWayAfterItsTwoSeconds` forbids on purpose. The two rules cannot both hold there, so I left it out.
+`AHigherPriorityGetsItsRoomThoughTheControllersStopAfterALowerOnesRepair` is marked as expected to fail.
 
 A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md), and a seventh is [N1624](n1624-own-fallbacks-close-the-ports.md).
 

@@ -33,6 +33,5 @@ Without that, each camera that changes its host would count twice, and repairs w
 
 ## What is left
 
-- After a restore, the backup's own grants and their repairs do not wait, nor does anything wait for an agent that first ran after the backup.
+- After a restore, the backup's own grants and their repairs do not wait, nor does anything wait for an agent that first ran after the backup. `TheBackupsOwnChainWaitsToo` is marked as expected to fail.
 - Two agents that have both failed, and still hear each other, go on marking. Waiting for them would keep the room of any two dead agents for ever. Making them stop would unmark every chain whose agent misses one neighbour while no controller works.
-- A grant that was booked before the room was freed does not wait. So a camera that runs by itself can overlap its successor for two periods at a timed change.

@@ -26,3 +26,4 @@ Frames can cause a kill too, so it still counts in these cases (`carrier/track_r
 **Cost.** A model that sends itself such a signal on a running chain's frames loses one copy more than one that crashes, and so both of two.
 
 **What is left.** A crash by chance with a frame in hand still keeps that chain from the last copy. So does a kill that the agent cannot see, as on an older kernel when the parent is quicker.
+`KilledModel.SoDoesOneThatCrashesByChance` is marked as expected to fail.

@@ -6,6 +6,7 @@
 #include "fixture.h"
 #include "ledger/hit.h"
 #include "repair/what_if.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -121,6 +122,34 @@ TEST_F(Order, WithinOnePriorityTheTighterDeadlineTakesOverARepair) {
   fail_in_turn(kEdgeA, kEdgeB);
   EXPECT_EQ(grants("tight"), (Grants{{kEdgeC, Phase::installing}}));
   EXPECT_EQ(state("loose"), State::revoked);
+}
+
+TEST_F(Order, AHigherPriorityGetsItsRoomThoughTheControllersStopAfterALowerOnesRepair) {
+  run(spec_of("high", {kEdgeA, kEdgeC}, 9));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  const Micros since_us = ledger.tables().time_us;
+  judge_and_mend(kEdgeB, Condition::suspect, since_us);
+  start("low");
+  ASSERT_EQ(grants("low").front().first, kEdgeC);
+  leader.pass(2 * kSecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge(edge, Condition::failed, since_us);
+  leader.mend();
+  expected_failure("N621", state("high") != State::revoked);
+}
+
+TEST_F(Order, TheTighterDeadlineAlsoTakesOverARepairAtALateVerdict) {
+  run(spec_of("loose", {kEdgeA, kEdgeC}));
+  Spec tight = spec_of("tight", {kEdgeB, kEdgeC});
+  tight.deadline_us = 20'000;
+  run(tight);
+  const Micros since_us = ledger.tables().time_us;
+  judge_and_mend(kEdgeA, Condition::suspect, since_us);
+  start("loose");
+  ASSERT_EQ(grants("loose").front().first, kEdgeC);
+  leader.pass(1'700 * kMillisecond);
+  for (const NodeIndex edge : {kEdgeA, kEdgeB}) judge(edge, Condition::failed, since_us);
+  leader.mend();
+  EXPECT_EQ(grants("tight"), (Grants{{kEdgeC, Phase::installing}})) << "N46";
 }
 
 TEST_F(Order, OneEntryPlacesTheWinnerAndItsLoserAndRevokesTheLast) {

@@ -1,6 +1,7 @@
 // A failure while a new spec waits behind the one that has the frames, and what else a put must not cost its chain.
 
 #include "fixture.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -537,6 +538,15 @@ TEST_F(WaitingMove, ARepairThatLoadsOutlastsAnAgentsAbsenceButNotForEver) {
   set(kCamera, Condition::unreachable);
   wait(5 * kSecond);
   EXPECT_EQ(state("c"), State::revoked);
+}
+
+TEST_F(WaitingMove, ARepairThatHasLoadedIsNotRevokedForAnAgentThatIsOnlyOutOfTouch) {
+  run(spec_on({kEdgeA, kEdgeB}, 2 * kSecond), kEdgeA);
+  fail(kEdgeA);
+  ASSERT_EQ(grants("c"), (Grants{{kEdgeB, Phase::installing}}));
+  set(kCamera, Condition::unreachable);
+  wait(5 * kSecond);
+  expected_failure("N38", state("c") != State::revoked);
 }
 
 TEST_F(WaitingMove, ARepairThatLoadsIsNotThrownAwayForABetterPlace) {

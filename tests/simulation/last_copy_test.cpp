@@ -178,6 +178,19 @@ TEST(SickCopy, NorDoesOneThatHasNotReadItsFrames) {
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
 }
 
+TEST(SickCopy, NorDoesOneThatHasHadNoOtherFrames) {
+  Script plant;
+  plant.start_model("m", edge_of(0), Mood::overrunning);
+  plant.start_model("m", edge_of(1));
+  Spec spec = plant.line("c", "m");
+  spec.protection = Protection::edge;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  ASSERT_EQ(plant.status("c")->grants.front().grant->programs.front().node, edge_of(0));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.hears("c", kSecond), Words{"m"});
+  expected_failure("N1831", misses_of(plant) <= 2);
+}
+
 // The model's processes are ended by a signal while they have a frame of "c" in hand.
 class KilledModel : public ::testing::Test {
  protected:
@@ -191,7 +204,7 @@ class KilledModel : public ::testing::Test {
                                            attachment::Done& done) {
       if (program.role != Role::stage || turn.instance.chain != "c" || kills == 0) return;
       --kills;
-      done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true, .was_killed = true};
+      done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true, .was_killed = !crashes};
       plant.world.after(run_time_of("m") + 100, [&programs = plant.agents.programs, program] {
         programs.set(program, {programs.state_of(program).processes - 1});
       });
@@ -199,6 +212,7 @@ class KilledModel : public ::testing::Test {
   }
 
   Script plant;
+  bool crashes = false;
   int kills = 0;  // that are still to come
 };
 
@@ -209,6 +223,14 @@ TEST_F(KilledModel, LeavesItsChainTheLastCopy) {
   plant.run(2 * kSecond);
   ASSERT_EQ(kills, 0);
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+TEST_F(KilledModel, SoDoesOneThatCrashesByChance) {
+  start({0, 1}, 1, Protection::none);
+  std::tie(kills, crashes) = std::pair(1, true);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(kills, 0);
+  expected_failure("U5", plant.status("c")->state == State::running);
 }
 
 TEST_F(KilledModel, ThatKillsItselfOnEachFrameKeepsTheLastOfThreeCopies) {

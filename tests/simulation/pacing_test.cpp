@@ -5,6 +5,7 @@
 #include "format/read.h"
 #include "replica/tally.h"
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -217,12 +218,11 @@ TEST_P(PacedCameras, OneWhoseHostHasDiedKeepsItsRoomOnlyForAMoment) {
   EXPECT_FALSE(has_room());
 }
 
-// U3. The backup has no chain. One that is admitted after it goes on while its agents hear no controller.
+// U3. A chain that is admitted after the backup goes on while its agents hear no controller.
 class PacedAfterARestore : public Paced {
  protected:
   void restore_after(const std::function<void()>& lost_history) {
     ledger::Tables tables = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
-    plant.admit(heavy("old", 0, 2));
     lost_history();
     for (Member member = 0; member < plant.controllers.group.size(); ++member) plant.controllers.group.crash(member);
     ledger::begin_epoch(tables, 2, 1'000'000);
@@ -232,6 +232,8 @@ class PacedAfterARestore : public Paced {
     plant.record.restore(tables);
     plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(tables)));
     plant.controllers.group.start_all();
+  }
+  void put_new_chain() {
     plant.run(4 * kSecond);
     ASSERT_FALSE(plant.put(heavy("new", 1, 1)).refusal);
     plant.run(kSecond);
@@ -242,8 +244,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, PacedAfterARestore, ::testing::Values(1, 2));
 TEST_P(PacedAfterARestore, ANewChainWaitsForAnAgentThatMayRunALostGrant) {
   const std::array unheard{camera_of(0), edge_of(2)};
   restore_after([&] {
+    plant.admit(heavy("old", 0, 2));
     for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::cut);
   });
+  put_new_chain();
   EXPECT_EQ(plant.marked_frames.marked("new"), 0);
   for (const NodeIndex node : unheard) set_management(node, agent::Fault::Kind::restore);
   plant.run(3 * kSecond);
@@ -253,9 +257,30 @@ TEST_P(PacedAfterARestore, ANewChainWaitsForAnAgentThatMayRunALostGrant) {
 
 TEST_P(PacedAfterARestore, ButNotForOneThatIsDead) {
   restore_after([&] {
+    plant.admit(heavy("old", 0, 2));
     for (const NodeIndex node : {camera_of(0), edge_of(2)}) plant.breakdowns.inflict(Breakdowns::Kind::kill, node);
   });
+  put_new_chain();
   EXPECT_EQ(plant.hears("new", kSecond), Words{"m"});
+}
+
+// The edge node's cable holds only one of the two.
+TEST_P(PacedAfterARestore, TheBackupsOwnChainWaitsToo) {
+  plant.admit(heavy("kept", 1, 2));
+  restore_after([&] {
+    plant.retire("kept");
+    plant.run(kSecond);
+    plant.admit(heavy("old", 0, 2));
+    set_management(camera_of(0), agent::Fault::Kind::cut);
+  });
+  bool overlap = false;
+  try {
+    plant.run(3 * kSecond);
+  } catch (const Violation& violation) {
+    ASSERT_THAT(violation.what(), ::testing::HasSubstr("is used twice"));
+    overlap = true;
+  }
+  expected_failure("U3", !overlap);
 }
 
 TEST_P(Paced, ALineWhoseStageHasFailedBrieflyOutlivesTheNodeOfItsFallback) {
