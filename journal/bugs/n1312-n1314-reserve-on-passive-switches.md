@@ -25,4 +25,4 @@ so the ledger did not know that one of those was carrying. Its chain was displac
 
 **Cost.** With no free room, a protected chain stays on a lossy way for that much longer.
 
-On 1ef62254's code just before its last rebase, the disabled test of that ring showed N1312 in seeds 204 and 441, and the deaf node in 374. That run was cut short. With both fixes 204 and 441 pass. Four of its 2,000 runs still fail, each by one to four cycles: 374, and three that were not traced, nor run without the fixes.
+On 1ef62254's code just before its last rebase, the disabled test of that ring showed N1312 in seeds 204 and 441, and the deaf node in 374. That run was cut short. A whole run with the fix of N1312 had five failures in 2,000. One was N1314, and passes now. The deaf node was another. Three were not traced, cost one to four cycles, and fail alike without that fix. Seeds 204 and 441 no longer fail either way.
