@@ -6,6 +6,7 @@
 #include "ledger/tables.h"
 #include "replica/tally.h"
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -15,9 +16,9 @@ using Kind = Breakdowns::Kind;
 class FurtherHost : public ::testing::Test {
  protected:
   // The simulation starts programs only on the hosts of its first plant, so that has both.
-  FurtherHost() {
+  explicit FurtherHost(NodeIndex host = edge_of(2)) : further(host) {
     EXPECT_FALSE(plant.ask(controller::Write{{with_hosts({edge_of(0)})}}).refusal);
-    for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+    for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
     spec.deadline_us = 150'000;
     spec.stages[0].on = {edge_of(0)};
     plant.admit(spec);
@@ -29,13 +30,40 @@ class FurtherHost : public ::testing::Test {
     for (const NodeIndex device : {camera_of(0), plc_of(0)}) layout.nodes[device].hosts = hosts;
     return std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
   }
-  [[nodiscard]] ledger::SetPlant with_further_host() const { return with_hosts({edge_of(0), edge_of(1)}); }
+  [[nodiscard]] ledger::SetPlant with_further_host() const { return with_hosts({edge_of(0), further}); }
   void move_to_further_host() {
     for (const NodeIndex device : {camera_of(0), plc_of(0)}) {
       for (const std::size_t processes : {0, 1}) plant.set_program("c", device, {processes});
     }
-    spec.stages[0].on = {edge_of(1)};
+    spec.stages[0].on = {further};
     ASSERT_FALSE(plant.put(spec).refusal);
+  }
+  void replace_host_and_restore(bool is_cut_off) {
+    ledger::Tables backup = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
+    ASSERT_FALSE(plant.retire("c").refusal);
+    plant.run(2 * kSecond);
+    ASSERT_FALSE(plant.ask(controller::Write{{with_hosts({further})}}).refusal);
+    move_to_further_host();
+    ASSERT_EQ(plant.hears("c", 12 * kSecond).back(), "m");
+    if (is_cut_off) plant.breakdowns.inflict(Kind::cut_management, further);
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    ledger::begin_epoch(backup, 2, 1'000'000);
+    // The last listeners are the rules for changes, which go by what clients were told in the lost history.
+    plant.record.on_applied.pop_back();
+    plant.record.on_revision.pop_back();
+    plant.record.restore(backup);
+    plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(backup)));
+    plant.controllers.group.start_all();
+    plant.run(8 * kSecond);
+    EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  }
+  [[nodiscard]] bool is_served_once_and_last_by_former() const {
+    const Programs::Log& log = plant.agents.programs.log_of("c");
+    const auto cycle = [&](const Programs::Frame& frame) { return frame.instance_us / spec.period_us; };
+    return std::ranges::all_of(std::array{&log.sent, &log.heard}, [&](const auto* frames) {
+      return frames->back().agent == edge_of(0) &&
+             std::ranges::adjacent_find(*frames, std::greater_equal(), cycle) == frames->end();
+    });
   }
   void expect_one_host(Micros from) const {
     const Programs::Log& log = plant.agents.programs.log_of("c");
@@ -48,12 +76,13 @@ class FurtherHost : public ::testing::Test {
     }
   }
 
-  Script plant{1, [](Layout& layout) {
+  NodeIndex further;
+  Script plant{1, [this](Layout& layout) {
                  for (Node& node : layout.nodes) {
                    node.passive = node.kind == NodeKind::network_switch;
                    node.buffer_bytes = node.passive ? 2'000'000 : 0;
                  }
-                 layout.nodes[camera_of(0)].hosts = layout.nodes[plc_of(0)].hosts = {edge_of(0), edge_of(1)};
+                 layout.nodes[camera_of(0)].hosts = layout.nodes[plc_of(0)].hosts = {edge_of(0), further};
                }};
   Spec spec = plant.line("c", "m");
 };
@@ -90,28 +119,24 @@ TEST_F(FurtherHost, N1870SilencesOneThatLosesTheControllersAtThatMoment) {
 }
 
 TEST_F(FurtherHost, N2050ARestoreThatBringsTheFormerOneBackServesNoCycleTwice) {
-  ledger::Tables backup = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
-  ASSERT_FALSE(plant.retire("c").refusal);
-  plant.run(2 * kSecond);
-  ASSERT_FALSE(plant.ask(controller::Write{{with_hosts({edge_of(1)})}}).refusal);
-  move_to_further_host();
-  ASSERT_EQ(plant.hears("c", 12 * kSecond).back(), "m");
-  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
-  ledger::begin_epoch(backup, 2, 1'000'000);
-  // The last listeners are the rules for changes, which go by what clients were told in the lost history.
-  plant.record.on_applied.pop_back();
-  plant.record.on_revision.pop_back();
-  plant.record.restore(backup);
-  plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(backup)));
-  plant.controllers.group.start_all();
-  plant.run(8 * kSecond);
-  EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
-  const Programs::Log& log = plant.agents.programs.log_of("c");
-  const auto cycle = [&](const Programs::Frame& frame) { return frame.instance_us / spec.period_us; };
-  for (const auto* frames : {&log.sent, &log.heard}) {
-    EXPECT_EQ(frames->back().agent, edge_of(0));
-    EXPECT_EQ(std::ranges::adjacent_find(*frames, std::greater_equal(), cycle), frames->end());
-  }
+  replace_host_and_restore(false);
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+TEST_F(FurtherHost, N2052NorIfTheLaterOneDoesNotHearOfTheRestore) {
+  replace_host_and_restore(true);
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+// The two exchange no keep-alives.
+class DistantHost : public FurtherHost {
+ protected:
+  DistantHost() : FurtherHost(edge_of(1)) {}
+};
+
+TEST_F(DistantHost, N2052ThatDoesNotHearOfARestoreServesNoCycleTwice) {
+  replace_host_and_restore(true);
+  expected_failure("N2052", is_served_once_and_last_by_former());
 }
 
 }  // namespace

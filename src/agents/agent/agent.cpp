@@ -21,6 +21,7 @@
 #include "agent/program_watch.h"
 #include "agent/protection.h"
 #include "agent/report_relay.h"
+#include "agent/restore_notices.h"
 #include "agent/shut_out.h"
 #include "agent/stopwatch.h"
 #include "agent/ways.h"
@@ -199,6 +200,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
     host_post_.poll(now_.local, session.is_served());
+    restore_notices_.send(now_.local, dataplane.keep_alive_dscp(), output_.datagrams);
     if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
       dataplane.close_ports(unused, now_);
       monitor.close_ports(unused, now_);
@@ -515,6 +517,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::ranges::for_each(table.stints, check_stints);
     tell_service(false, table.epoch);
     informed_ = {micros(session.chosen_at()) - set_back_us_, table.has_host_pact};
+    restore_notices_.follow(table, now_.local);
     host_post_.set_routes(std::move(table.host_routes));
     if (dataplane.has_stints() || !table.stints.empty()) set_stints(table);
     table_local_ = now_.local;
@@ -642,6 +645,7 @@ class Agent::Parts final : private dataplane::Listener {
   ReportRelay relay_;
   ShutOut shut_out_;
   HostPost host_post_{ways};
+  RestoreNotices restore_notices_{ways};
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;
   Micros stall_waits_until_ = -kNever;
