@@ -79,6 +79,25 @@ class Keepers : public ::testing::Test {
   std::vector<protocol::Testimony> asked;
 };
 
+// The commit of a spec without state drops a witness, which is a break, while the ending's claim is on its way.
+TEST_F(Keepers, N1936KnowTheirOwnClaimAfterABreak) {
+  start_process(kSecond);
+  StageStates states = child_of(0);
+  states[0].since_us = 2 * kSecond;
+  keeper->keep(holding, states, Content::frame);
+  holding.spec = hollowmere::testing::share(hollowmere::testing::chain_spec("c"));
+  keeper->keep(holding, {}, Content::frame, now);
+  std::vector<protocol::Testimony> claims;
+  keeper->inquire({now, now}, claims);
+  ASSERT_EQ(claims.size(), 1);
+  now += kMillisecond;
+  holding.state_witnesses.erase(holding.state_witnesses.begin());
+  keeper->note_grant(holding, now, {now, now});
+  holding.state_claims = {{kPlc, claims[0].asked_us}};
+  keeper->note_grant(holding, now, {now, now});
+  EXPECT_FALSE(keeper->has_inquest());
+}
+
 TEST_F(Keepers, KeepTheirStatesWhileAGrantToAnotherSinkBringsResults) {
   start_process(kSecond);
   keeper->keep(holding, child_of(0), Content::frame);

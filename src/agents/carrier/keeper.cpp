@@ -54,8 +54,10 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   if (is_other_life && holding.phase == Phase::draining) return;
   const bool has_had_break = std::exchange(known_, known) != known;
   const std::int64_t claim = claim_of(holding.state_claims, sink_);
-  if (claim == head_.next_claim) {
-    head_.claim = *std::exchange(head_.next_claim, std::nullopt);
+  // The ledger may also take one that this process has stopped asking for.
+  if (claim == head_.next_claim || (claim != 0 && claim == claim_.asked_us)) {
+    head_.claim = claim;
+    head_.next_claim.reset();
     std::erase_if(head_.unrecorded,
                   [&](const StateEnding& one) { return std::ranges::count(claim_.endings, one) > 0; });
   }
@@ -82,7 +84,9 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   save();
 }
 
+// One that is still on its way will do, and the ledger could take it in the place of a second.
 void Keeper::begin_claim(const Moment& now) {
+  if (head_.next_claim == claim_.asked_us && claim_.replaced_claim == head_.claim) return;
   head_.next_claim = std::max(now.plant, head_.claim + 1);
   claim_ = {.chain = claim_.chain,
             .sink = sink_,
