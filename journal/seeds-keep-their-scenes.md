@@ -10,6 +10,9 @@ One random stream drew the requests, the faults and the delay of each message. S
 | The features, the plant and the controllers' settings still come from the seed's first stream | They never depended on the product, and scripts rely on the settings of their seeds. |
 | An event that draws from the first stream fails the run | One forgotten draw would undo the rule, and nothing else would show it. |
 
+Five developers' fixes of an hour were merged just after this. Mixed seeds 1 to 100 had the same faults in the same milliseconds before and after, and 70 of them the same trace to the last byte.
+Of all CI's seeds one newly failed, and its two traces first differed at the regression.
+
 ## The one redraw
 
 It changed the scene of every seed. No seed was dropped or replaced. Of CI's seeds, these five then failed:
@@ -18,7 +21,7 @@ It changed the scene of every seed. No seed was dropped or replaced. Of CI's see
 |---|---|
 | 401 | [N1990](bugs/n1990-frame-after-a-retire.md) |
 | 620 | [N1991](bugs/n1991-clocks-lean-away-together.md) |
-| 115 `--states --with attached` | N1992: a put that added a state cost the old spec its results |
+| 115 `--states --with attached` | [N1992](bugs/n1992-needless-inquest.md): a put that added a state cost the old spec its results |
 | 17 `--passive --bad-links` | [N1993](bugs/n1993-new-probe-clears-a-lossy-link.md) |
 | 72 `--clocks` | K31: the leader's monotonic clock stepped by 57 ms, and plant time followed |
 
