@@ -153,6 +153,22 @@ TEST(TracedSeed, N1994AStatusStopsCountingAFallbackWhenThatBeginsToDrain) {
   EXPECT_TRUE(plant.status("press")->protection_missing);
 }
 
+// The camera goes on with the old spec until it hears, so the old sink gets each of those frames.
+TEST_P(TracedSeeds, N1995ACommitBeforeTheCameraHasHeardCountsNoDeliveredCycleAsLost) {
+  Spec spec = simulated_line("press", 0);
+  plant.admit(spec);
+  spec.sink = plc_of(1);
+  cut_off_when_armed(camera_of(0));
+  const ChangeId id = plant.put(spec).changes.at(0);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(id) == ChangeState::trial; }));
+  plant.run(60 * kMillisecond);
+  ASSERT_FALSE(plant.commit(id).refusal);
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("press")->state, State::running);
+  expected_failure("N1995", missed("press") == 0);
+}
+
 // No clock drifts, but each answer to a neighbour's lead comes late and overshoots.
 TEST_P(TracedSeeds, N1991ClocksThatAgreeStayPutWithoutControllers) {
   plant.agents.set_time_for_a_datagram(static_cast<Micros>(GetParam()) * 100);
