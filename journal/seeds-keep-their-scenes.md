@@ -1,6 +1,6 @@
 # A seed keeps its scene
 
-One random stream drew the requests, the faults and the delay of each message. So one more message redrew every seed from there on. About one fresh seed in 1,000 breaks a rule, and CI runs about 5,500, so most changes of the product failed it by chance.
+One random stream drew the requests, the faults and the delay of each message. So one more message redrew every seed from there on. About one fresh seed in 1,000 breaks a rule, and CI runs about 5,000, so most changes of the product failed it by chance.
 
 **The rule: no draw depends on how many others the product has caused.** [The manual](../docs/internals/simulation.md#a-seed-keeps-its-scene) says how.
 
@@ -40,3 +40,28 @@ One script relied on its delays. The two `U18…` scripts meant a sync to take l
 | 160001731 | No script of its own. It is K11, which is open. |
 
 The fixes of `--drills` seed 55 and of N1083 still have no script.
+
+## Fresh seeds for 0.6.0
+
+The aim was 200,000, and the machine had time for far fewer. Before the last fixes 750 ran, 200 of them on passive switches, and one showed U11.
+After those fixes 1,900 ran with most of CI's options, 690 of them on passive switches. Three broke a rule, and each did so before the last fixes too.
+
+| Seed | What broke |
+|---|---|
+| 210001251 `--controllers 5` | A copy began to overrun at a new spec's first frame. By its trace it is what is left of [N1831](bugs/n1831-no-fallback-for-an-untried-spec.md). |
+| 210004095 `--controllers 5 --zones --with protection` | [N1995](bugs/n1995-commit-before-the-camera-hears.md) |
+| 210007050 `--controllers 3 --drills --passive` | A passive switch died, and a fallback's frames got no slots for longer than `gap_us`. It looks like N1312, but is not traced to the end. |
+
+In another developer's run, seed 5282 with `--controllers 3 --states --with attached move timed_change` lost the first frame of a spec with state.
+Its put allowed an interruption, so the check may be wrong. That is not confirmed. This seed, 210001251 and 210007050 have no script of their own.
+
+| Excuse in the 1,900 | Uses |
+|---|---|
+| Cycles of a source that was out of touch | 799 |
+| Cycles of a source that heard late from a harmed controller (N1074) | 90 |
+| Frames, and cycles, of a device that no host could be sure of | 159 and 11 |
+| Results that waited for those of a slower spec | 9 |
+| Frames of a former camera that heard late (K11) | 4 |
+| Frames of a chain that was over | 2 |
+| Runs that were judged only until plant time was bent | 56 |
+| Runs whose busy agents were made quick enough (W21) | 21 |

@@ -8,6 +8,7 @@
 
 **Cause,** from reading. Which ways are probed depends on the links' speeds, so a new plant can put a new probe on the trunk. That probe has no history, so its ends report nothing, which counts as working. A link is as good as the best way over it.
 
-**Not tried.** An end could say that a way is too young to be judged for loss, or the judge could ignore such a way while the link is degraded.
+**What was tried.** `blame_for_poor_ways` can keep a link blamed for a poor way over it that no other link explains. That mended the test and the seed, and passed `health_test` and 120 seeds of that kind, but came too late for the checks of the release.
+It would not help if the new plant replaced every probe over the link.
 
 **Test.** `TracedSeed.N1993…` is an expected failure, and the seed is listed in `tests/simulation/open_seeds.cpp`.
