@@ -31,6 +31,9 @@ else()
   add_link_options(-static-libstdc++ -static-libgcc)
 endif()
 
+# Most of a program is its debug information, and CI links about 250 of them. Uncompressed, they took 25 GB.
+add_link_options(-gz)
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
