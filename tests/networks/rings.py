@@ -10,12 +10,17 @@ from bed import Bed  # noqa: E402
 QUEUE_BYTES = 128_000
 
 
+def linux_burst(mbps, mtu=1500):
+    """The least `other_bytes` of a link on a Linux machine: 200 us, or two full frames."""
+    return max(25 * mbps, 2 * (mtu + 42))
+
+
 def ring(switches, ends, mbps=100, **fields):
     """Trunk rN joins sw-N to the next switch. `ends` gives the other nodes, each with the number of its switch.
 
     Such a node's link is to-NODE. The links are slow, so that one core can overload them.
     """
-    cable = {"mbps": mbps, "delay_us": 20, "reservable": 0.9}
+    cable = {"mbps": mbps, "delay_us": 20, "reservable": 0.9, "other_bytes": linux_burst(mbps)}
     nodes = [{"id": f"sw-{n}", "kind": "switch", "passive": True, "buffer_bytes": 16 * QUEUE_BYTES,
               "port_buffer_bytes": QUEUE_BYTES} for n in range(1, switches + 1)]
     links = [{"id": f"r{n}", "a": f"sw-{n}", "b": f"sw-{n % switches + 1}", **cable} for n in range(1, switches + 1)]

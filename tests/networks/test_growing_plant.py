@@ -2,7 +2,7 @@
 import json
 
 import running_ring
-from rings import BedTest, edge, harness
+from rings import BedTest, edge, harness, linux_burst
 from running_ring import SERVERS
 
 
@@ -30,7 +30,8 @@ class GrowingPlant(BedTest):
 
     def test_adding_a_server(self):
         self.plant["nodes"].append(edge(3, jitter="host"))
-        self.plant["links"].append({"id": "new", "a": "sw-2", "b": "edge-3", "mbps": 100, "address": "198.18.0.99/24"})
+        self.plant["links"].append({"id": "new", "a": "sw-2", "b": "edge-3", "mbps": 100, "address": "198.18.0.99/24",
+                                    "other_bytes": linux_burst(100)})
         self.write("plant.json", self.plant)
         keys = self.keys()
         self.ring.certify()

@@ -5,7 +5,7 @@ import json
 import shutil
 import socket
 
-from rings import BedTest, edge, harness, ring, three_servers
+from rings import BedTest, edge, harness, linux_burst, ring, three_servers
 
 MARK = 46 << 2
 
@@ -74,14 +74,18 @@ class SetUpNetworks(BedTest):
 
     def test_a_host_with_two_cards_sends_from_the_one_whose_address_it_uses(self):
         plant = ring(3, [(edge(1), 1), (edge(2), 2)])
-        plant["links"].append({"id": "spare", "a": "sw-2", "b": "edge-1", "mbps": 100, "address": "198.18.0.99/24"})
+        plant["links"].append({"id": "spare", "a": "sw-2", "b": "edge-1", "mbps": 100, "address": "198.18.0.99/24",
+                               "other_bytes": linux_burst(100)})
         bed = self.build(plant)
         for link, source in [("to-edge-1", "198.18.0.11"), ("spare", "198.18.0.99")]:
             self.assertIn(("edge-1", link), self.ports_passed(bed, "edge-1", source, "edge-2", "198.18.0.12", MARK))
 
     def set_up_again(self, **fields):
         bed = self.build(three_servers())
-        self.write("plant.json", {**three_servers(), **fields})
+        plant = {**three_servers(), **fields}
+        for link in plant["links"]:
+            link["other_bytes"] = linux_burst(link["mbps"], plant.get("mtu", 1500))
+        self.write("plant.json", plant)
         bed.build()
         return bed
 
@@ -175,6 +179,15 @@ class Export(harness.TestCase):
         backwards = {**plant, "nodes": plant["nodes"][::-1], "links": plant["links"][::-1]}
         one, other = (self.export(each, "--linux", "--node", "sw-2").splitlines() for each in (plant, backwards))
         self.assertCountEqual(one, other)
+
+    def test_w13_no_script_lets_more_get_ahead_than_the_plant_states(self):
+        plant = ring(3, [(edge(n), n) for n in (1, 2, 3)], mbps=1000)
+        link = next(each for each in plant["links"] if each["id"] == "to-edge-1")
+        self.assertRegex(self.export(plant, "--linux", "--node", "edge-1"), rf"queues eth1 \d+ {link['other_bytes']} ")
+        del link["other_bytes"]
+        for node in "edge-1", "sw-1":
+            self.assertRegex(self.export(plant, "--linux", "--node", node, expect=2),
+                             'to-edge-1.*"other_bytes": 25000')
 
     def test_what_cannot_be_set_up_is_refused_by_name(self):
         for link, change, words in [("to-edge-1", {"address": None}, 'needs an "address"'),

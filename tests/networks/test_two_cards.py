@@ -2,7 +2,7 @@
 import json
 import subprocess
 
-from rings import BedTest, edge, harness, ring
+from rings import BedTest, edge, harness, linux_burst, ring
 
 CAMERA = "198.18.0.13"
 
@@ -12,7 +12,7 @@ def plant(second_switch):
     layout = ring(4, [(edge(1), 1), (edge(2), 1), ({"id": "cam", "kind": "device", "host": ["edge-1"]}, 2),
                       ({"id": "plc", "kind": "device"}, 1)])
     layout["links"].append({"id": "second", "a": f"sw-{second_switch}", "b": "edge-1", "b_port": "eth2", "mbps": 100,
-                            "address": "198.18.0.21/24"})
+                            "address": "198.18.0.21/24", "other_bytes": linux_burst(100)})
     return layout
 
 

@@ -9,6 +9,7 @@
 #include "format/text.h"
 #include "model/frames.h"
 #include "model/keep_alives.h"
+#include "model/passive.h"
 
 namespace hollowmere::commissioning {
 namespace {
@@ -29,6 +30,35 @@ bool is_interface_name(std::string_view name) {
     return absl::ascii_isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
   };
   return name.size() < IFNAMSIZ && absl::ascii_isalnum(name.front()) && std::ranges::all_of(name, is_plain);
+}
+
+// What the link carries in that time, and at least so many full frames.
+std::int64_t bytes_in(const Plant& plant, LinkIndex link, Micros time, std::int64_t least_frames) {
+  return std::max(static_cast<std::int64_t>(plant.links()[link].mbps / 8 * static_cast<double>(time)),
+                  least_frames * (plant.layout().packets.mtu + kFrameOverhead));
+}
+
+// So much passes a port's limit on the rate at once, and then waits in the card, ahead of any reserved frame.
+std::int64_t burst_bytes(const Plant& plant, LinkIndex link) {
+  constexpr Micros kBurstUs = 200;  // with less, the kernel's timers cannot keep the link full
+  return bytes_in(plant, link, kBurstUs, 2);
+}
+
+void check_port(const Plant& plant, NodeIndex node, const PortSetup& port) {
+  const Link& link = plant.links()[port.link];
+  if (!is_interface_name(port.name)) {
+    const char* const field = link.a == node ? "a_port" : "b_port";
+    throw InputError(fmt::format(R"(link {}: {} is no name for a Linux interface; state one, such as "eth1", as "{}")",
+                                 format::quote(link.id), format::quote(port.name), field),
+                     field);
+  }
+  const std::int64_t burst = burst_bytes(plant, port.link);
+  const std::int64_t stated = other_bytes(plant, link_resource(port.link, false));
+  if (plant.is_hosted(node) || burst <= stated) return;
+  throw InputError(fmt::format(R"(link {0}: Linux lets {1} bytes of other traffic get ahead of a reserved frame, and )"
+                               R"(the deadlines are proven for only {2}; give the link "other_bytes": {1})",
+                               format::quote(link.id), burst, stated),
+                   "other_bytes");
 }
 
 template <class Items, class Text>
@@ -105,15 +135,9 @@ class Script {
   }
 
   void add_queues(const PortSetup& port) {
-    constexpr Micros kBurstUs = 200;  // with less, the kernel's timers cannot keep the link full
     constexpr Micros kOrdinaryQueueUs = 5'000;
-    const double mbps = plant_.links()[port.link].mbps;
-    const auto bytes_in = [&](Micros time, std::int64_t least_frames) {
-      return std::max(static_cast<std::int64_t>(mbps / 8 * static_cast<double>(time)),
-                      least_frames * (packets_.mtu + kFrameOverhead));
-    };
-    add("queues {} {:.0f} {} {} {}", port.name, mbps * 1'000, bytes_in(kBurstUs, 2),
-        std::min<std::int64_t>(port.queue_bytes, INT32_MAX), bytes_in(kOrdinaryQueueUs, 32));
+    add("queues {} {:.0f} {} {} {}", port.name, plant_.links()[port.link].mbps * 1'000, burst_bytes(plant_, port.link),
+        std::min<std::int64_t>(port.queue_bytes, INT32_MAX), bytes_in(plant_, port.link, kOrdinaryQueueUs, 32));
   }
 
   // One transaction replaces the rules of an earlier run.
@@ -301,14 +325,7 @@ class Script {
 }  // namespace
 
 std::vector<std::string> linux_commands(const Plant& plant, const NodeSetup& setup, const Method& method) {
-  for (const PortSetup& port : setup.ports) {
-    if (is_interface_name(port.name)) continue;
-    const Link& link = plant.links()[port.link];
-    const char* const field = link.a == setup.node ? "a_port" : "b_port";
-    throw InputError(fmt::format(R"(link {}: {} is no name for a Linux interface; state one, such as "eth1", as "{}")",
-                                 format::quote(link.id), format::quote(port.name), field),
-                     field);
-  }
+  for (const PortSetup& port : setup.ports) check_port(plant, setup.node, port);
   return Script(plant, setup, method).write();
 }
 
