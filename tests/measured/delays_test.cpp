@@ -53,6 +53,12 @@ TEST(DelayFile, N1685AStatisticIsKnownHoweverItsWordsAreJoined) {
     EXPECT_EQ(bins_of(heading + "\n900\n"), bins_of("900")) << heading;
 }
 
+TEST(DelayFile, N2031OnlyANumberOfItsOwnMakesMinutesOfMin) {
+  for (const std::string heading : {"eth0_minrtt_us", "cpu0_minlatency_us", "cam1MinLatency_us", "eth0_min_rtt_us"})
+    EXPECT_THAT(complaint([&] { bins_of(heading + "\n2\n12\n"); }), HasSubstr("hides the longest")) << heading;
+  EXPECT_EQ(bins_of("latency_10min_us\n900\n"), bins_of("900"));
+}
+
 TEST(DelayFile, N1685AColumnOfUnitsMustAgreeWithHowItIsRead) {
   const char* milliseconds = "seq,latency,unit\n1,3,ms\n";
   EXPECT_THAT(complaint([&] { bins_of(milliseconds); }), HasSubstr("--unit"));

@@ -20,18 +20,17 @@ using Words = std::initializer_list<std::string_view>;
 // Headings often join their words, as in "minrtt" or "p99latency".
 std::vector<std::string> words_in(const std::string& heading) {
   std::string spaced;
-  for (const std::string& word : format::words_of(heading)) {
+  for (std::string word : format::words_of(heading)) {
+    // "5min" is minutes, but "eth0min" is not.
+    if (word.size() > 3 && word.ends_with("min") && word.find_first_not_of("0123456789") == word.size() - 3)
+      word += "utes";
     for (const char letter : word + ' ') {
       if (!spaced.empty() && absl::ascii_isdigit(letter) != absl::ascii_isdigit(spaced.back())) spaced += ' ';
       spaced += letter;
     }
   }
-  std::vector<std::string> words = format::words_of(absl::StrReplaceAll(
+  return format::words_of(absl::StrReplaceAll(
       spaced, {{"latency", " latency "}, {"delay", " delay "}, {"jitter", " jitter "}, {"rtt", " rtt "}}));
-  for (std::size_t index = 1; index < words.size(); ++index) {
-    if (words[index] == "min" && absl::ascii_isdigit(words[index - 1].front())) words[index] = "minutes";
-  }
-  return words;
 }
 
 bool mentions(const std::string& heading, Words wanted) {
