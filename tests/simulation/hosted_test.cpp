@@ -5,6 +5,8 @@
 #include <set>
 
 #include "analysis/audit.h"
+#include "format/read.h"
+#include "format/write.h"
 #include "model/hosted.h"
 #include "repair/what_if.h"
 #include "simulation/script.h"
@@ -186,6 +188,40 @@ TEST_P(Hosted, TheAuditTakesARepairThroughAnotherHostForNoStandby) {
   ASSERT_NE(cameras_host(), former);
   for (const Record::Status& status : plant.record.history("c"))
     EXPECT_THAT(analysis::audit(*plant.plant, {&status.chain, 1}).faults, ::testing::IsEmpty());
+}
+
+TEST_P(Hosted, N2030NorDoesItInAFileOfAChainThatHasLostItsStandby) {
+  Spec spec = plant.line("c", "m");
+  spec.attached = false;
+  spec.standby = true;
+  spec.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.admit(spec);
+  plant.run(300 * kMillisecond);
+  const NodeIndex former = cameras_host();
+  const NodeIndex other = former == edge_of(0) ? edge_of(1) : edge_of(0);
+  plant.breakdowns.inflict(Kind::kill, edge_of(2));
+  plant.run(2 * kSecond);
+  ASSERT_TRUE(plant.status("c")->standby_missing);
+  plant.breakdowns.inflict(Kind::kill, former);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(cameras_host(), other);
+  for (const Record::Status& status : plant.record.history("c")) {
+    std::string text;
+    format::write_ledger(text, 1, std::vector{status.chain}, *plant.plant);
+    EXPECT_THAT(analysis::audit(*plant.plant, format::parse_ledger(text, *plant.plant)).faults, ::testing::IsEmpty());
+  }
+}
+
+TEST_P(Hosted, N2030AFileSaysWhichGrantsAreTwins) {
+  Spec spec = plant.line("c", "m");
+  spec.attached = false;
+  spec.standby = true;
+  plant.admit(spec);
+  std::string text;
+  format::write_ledger(text, 1, std::vector{plant.status("c")}, *plant.plant);
+  const ChainPtr read = format::parse_ledger(text, *plant.plant).front();
+  ASSERT_THAT(read->grants, ::testing::SizeIs(2));
+  EXPECT_EQ(read->grants[1].twin, read->grants[0].id);
 }
 
 TEST_P(Hosted, AHostWithAWrongClockStopsTriggeringTheCameraWhenAnotherTakesOver) {

@@ -144,12 +144,11 @@ class SteadyLoads {
 };
 
 // Whether the second of these grants flows beside the first for good, and is not about to replace it or be replaced.
-// A file does not say so. There it is known only where the chain has no more grants than it asks for.
+// The cluster says which are. Grants without ids were written by hand, and are twins if the chain lacks nothing.
 bool are_twins(const Chain& chain, std::span<const Holding* const> flowing) {
   if (!has_twin(*chain.spec) || flowing.size() != 2) return false;
-  if (flowing[0]->twin == flowing[1]->id || flowing[1]->twin == flowing[0]->id) return true;
-  return std::ranges::none_of(chain.grants,
-                              [](const Holding& one) { return one.twin != 0 || one.repairs || one.superseded; });
+  if (flowing[0]->id != 0) return flowing[0]->twin == flowing[1]->id || flowing[1]->twin == flowing[0]->id;
+  return !(chain.spec->standby ? chain.standby_missing : chain.protection_missing);
 }
 
 void check_pacers(const Plant& plant, const Chain& chain, Audit& audit) {

@@ -168,6 +168,7 @@ GrantPtr read_grant(const Fields& fields, const Plant& plant, const Spec& spec) 
 Holding read_holding(const Fields& fields, const Plant& plant, const Chain& chain) {
   Holding holding{.generation = chain.generation, .spec = chain.spec, .phase = Phase::active};
   if (const auto id = fields.find("id"); id && id->value().is_number()) holding.id = id->integer(0, INT64_MAX);
+  if (const auto twin = fields.find("twin")) holding.twin = twin->integer(0, INT64_MAX);
   if (const auto phase = fields.find("phase")) holding.phase = read_enumerator(*phase, Phase::draining);
   if (const auto spec = fields.find("spec")) {
     holding.spec = std::make_shared<const Spec>(read_spec(*spec, plant, chain.id(), true));

@@ -92,6 +92,8 @@ void close_grant(std::string& out, const Chain& chain, const Holding& holding, b
     put_parts(out, R"(,"covers":)", covered_now(plant, *holding.grant), plant);
     put(out, R"(,"grant":)", holding.twin);
     put(out, R"(,"kept_at":)", listed_index(holding.grant->hops, holding.grant->kept_at));
+  } else if (holding.twin != 0) {
+    put(out, R"(,"twin":)", holding.twin);
   }
   if (chain.is_upcoming(holding)) out += R"(,"upcoming":true)";
   if (has_other_spec(chain, holding)) {
