@@ -28,3 +28,11 @@ A suspended token is stored with a mark before its hash. That needs no new field
 **Cost.** Named tokens get 503 for a moment after each restore. After one on fresh machines, or from one controller to three, an admin must confirm each. There is a new call, a field in the controllers' pings, and a file `access` in each `replaced-N/`.
 
 **Left.** A key whose revocation no controller's disk has any more is valid again. So is all that was revoked since an upgrade if one goes back, since the old release does that. Clients do not learn of revoked controllers.
+
+**Why each of the three stays.**
+
+| Rest | Why no fix is possible |
+|---|---|
+| A revocation that no disk has | The backup is older than it, so nothing that is left knows of it. Tokens are suspended for that reason. Suspending all certificates would lock out the controllers that must confirm them. |
+| Going back | The program that then runs is the old release's, which we cannot change. |
+| A client and a revoked controller | A client that reaches only the thief hears only the thief. It must be told by a file that somebody copies to it. A new `ca.pem` is such a file, and a list of revoked keys would have to be copied in the same way. |

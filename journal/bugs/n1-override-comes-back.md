@@ -29,4 +29,10 @@ now leaves an empty file in `/dev/shm` that is named after it, and a founding wi
 **Test.** `NewHistory.N1NorHasTheOriginalOnceACopyHasRunInItsPlace`.
 
 **Left.** The original keeps the right if its copy ran on another machine, or in a container with its own `/dev/shm`, until its machine restarts or it hears a member that has moved on.
-Its peers cannot tell that from a first start, unless the operator names the voters.
+`NewHistory.N1NorOnceItsCopyHasRunOnAnotherMachine` is expected to fail.
+
+**That cannot be fixed within the manual's steps.** For the harm, a second controller must also have lost its disk, and the third must be out of reach. The two that run then have the very bytes, in the very boot, that they would have at step 4 of `recover`, where they must start.
+No rule can tell the two scenes apart.
+
+**A wrong guess.** I had thought that naming the voters would end it. It does not, since the named voter can be the one that has lost its disk. It would take a random name for each empty directory, which the operator carries to `recover` by hand.
+The documented steps would then stop working, and all that for three faults at once. So it was not built.

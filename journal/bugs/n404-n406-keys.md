@@ -14,6 +14,8 @@ the holder of a stolen one is often switched off. Refusing a revocation is the w
 **Why a newer key is no failure.** Revoking the old file after a renewal is the manual's own procedure. The answer then says that the newer key works on.
 Dates have whole seconds, and a tie counts as a miss.
 
-**Limit.** An agent is recognised by its first node. If that has changed, or no controller has a connection from it, the answer says that nothing is known.
+**An agent whose first node has changed** has another name, and was not recognised. `GET /v1/certificates` now gives each certificate's nodes. If the revoked key is not in use, any certificate that shares a node with it counts as its holder's.
+
+**Cannot be fixed.** If no controller has a connection from the holder, nobody knows which key it has, and the answer says so.
 
 **Tests.** In `test_certificates.py`.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "protocol/relay_proof.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -62,6 +63,24 @@ TEST(CutOffAgent, TellsANeighbourOfASilenceOverOnlyAFewOfTheLinksThatWork) {
   EXPECT_EQ(rig.at(kEdge1).links.relayed.size(), cuts.links.size());
   EXPECT_THAT(copies, ::testing::Each(::testing::Pair(::testing::_, 4)));
   EXPECT_GE(copies.size(), cuts.links.size());
+}
+
+TEST(CutOffAgent, U19ProvesItsRelayedReportsWithTheKeyThatItToldTheControllers) {
+  for (const std::uint32_t version : {protocol::kRelayProofVersion - 1, protocol::kRelayProofVersion}) {
+    Link spare = Rig().plant().links()[1];
+    spare.id = "spare";
+    Rig rig(false, 1, {}, 2, 2 * kPeriod, {spare});
+    rig.feature_version = version;
+    rig.run(kSecond);
+    const std::optional<protocol::RelayKey> key = rig.at(kSw1).links.relay_key;
+    ASSERT_EQ(key.has_value(), version == protocol::kRelayProofVersion);
+    rig.fault(kSw1, {Fault::Kind::cut});
+    rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
+    rig.run(kSecond);
+    ASSERT_THAT(rig.at(kEdge1).links.relayed, ::testing::SizeIs(1));
+    const protocol::RelayedReport& report = rig.at(kEdge1).links.relayed.front();
+    EXPECT_EQ(report.proof, key ? proof_of(report, *key) : 0);
+  }
 }
 
 }  // namespace

@@ -197,6 +197,14 @@ class Certificates(Machines):
         wait_for(lambda: "agent-cell" not in dict(self.in_use(0, "issuer")), "the agent to be cut off")
         self.assertIn("is not known", self.cli("certificate", "revoke", self.certs / "agent-cameras/cert.pem").stdout)
 
+    def test_n406_nor_is_it_if_that_key_was_made_for_another_first_node(self):
+        self.found()
+        key = wait_for(lambda: dict(self.in_use(0, "key_sha256")).get("agent-cell"), "the agent")
+        unused = shutil.copytree(self.certs, self.folder / "not-copied")
+        run("certs", "--dir", unused, "--controllers", ",".join(self.hosts), "--agent", "all=" + ",".join(NODES[1:]))
+        missed = self.cli("certificate", "revoke", unused / "agent-all/cert.pem", expect=1)
+        self.assertIn(f"certificate revoke {key[:8]}", missed.stderr)
+
     def test_revoking_the_old_key_after_a_renewal_says_that_the_new_one_works_on(self):
         self.found()
         old = shutil.copy(self.certs / "agent-all/cert.pem", self.folder / "old.pem")

@@ -73,6 +73,18 @@ class RevokedTokens(harness.TestCase):
         wait_for(lambda: self.ask(fresh, "GET", "/v1/ledger") == 200, "the new token")
         self.assertEqual(self.ask(old, "GET", "/v1/ledger"), 401)
 
+    def test_n1655_a_refused_file_needs_attention_until_it_is_mended(self):
+        def problems():
+            return [each for each in self.cluster.get("/v1/cluster")["attention"]
+                    if each["kind"] == "refused_credentials"]
+
+        file = self.cluster.dir / "credentials" / "read-token"
+        file.chmod(0o644)
+        wait_for(problems, "the problem")
+        self.assertIn("read-token", str(problems()))
+        file.chmod(0o600)
+        wait_for(lambda: not problems(), "its end")
+
     def test_a_controller_that_restarts_alone_can_be_watched_only_with_a_files_token(self):
         old = self.create("old", "read")
         self.cluster.cli("token", "revoke", "old")

@@ -8,6 +8,7 @@
 
 #include "health/verdict_log.h"
 #include "model/timers.h"
+#include "protocol/relay_proof.h"
 #include "support/known.h"
 
 namespace hollowmere::health {
@@ -408,6 +409,27 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
   now += 300ms;
   evidence.call_roll(now);
   EXPECT_TRUE(judge(plant, evidence, health, now).verdicts.empty());
+}
+
+TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
+  const protocol::RelayKey key{1, 2};
+  evidence.hear(plant, edge(0) + 1, {.plant_us = micros(now), .links = {.nodes = {edge(0)}, .relay_key = key}}, now);
+  out_of_touch.insert(edge(0));
+  pass(200ms);
+  const auto believed = [&](const protocol::RelayedReport& report) {
+    evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {.nodes = {sw(0)}, .relayed = {report}}}, now);
+    const protocol::RelayedReport* known = evidence.of(edge(0)).relayed_on(edge_link(0), {}, now);
+    return known != nullptr ? std::optional(known->silent_for_us) : std::nullopt;
+  };
+  protocol::RelayedReport report{.witness = edge(0), .link = edge_link(0), .at_us = micros(now), .silent_for_us = 7};
+  EXPECT_EQ(believed(report), std::nullopt);
+  report.proof = proof_of(report, {1, 3});
+  EXPECT_EQ(believed(report), std::nullopt);
+  report.proof = proof_of(report, key);
+  EXPECT_EQ(believed(report), 7);
+  ++report.at_us;  // a forgery with the true report's proof neither counts nor pushes that one out
+  report.silent_for_us = 0;
+  EXPECT_EQ(believed(report), 7);
 }
 
 TEST_F(Verdicts, AnAgentThatWasHeardOnlyByRelayIsNotGivenUpWhileOthersStillGetIn) {

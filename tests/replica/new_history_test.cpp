@@ -16,6 +16,7 @@
 #include "replica/scan.h"
 #include "replica/store.h"
 #include "replica/tally.h"
+#include "support/known.h"
 #include "support/scratch.h"
 
 namespace hollowmere::replica {
@@ -166,6 +167,16 @@ TEST_F(NewHistory, N1NorHasTheOriginalOnceACopyHasRunInItsPlace) {
   fs::remove_all(directory);
   fs::rename(copy, directory);
   EXPECT_FALSE(has_override(directory));
+}
+
+// Another machine has its own memory, so the copy's run leaves no trace on this one.
+TEST_F(NewHistory, N1NorOnceItsCopyHasRunOnAnotherMachine) {
+  recover();
+  fs::copy(directory, copy);
+  fs::remove(copy / kFoundingName);
+  Store(copy, 3).write(first_term());
+  ASSERT_FALSE(has_override(copy));
+  expected_failure("N1", !has_override(directory));
 }
 
 TEST_F(NewHistory, N1794AnOverrideEndsButTheClustersThatItReplacesAreRemembered) {

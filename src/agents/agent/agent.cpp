@@ -30,6 +30,7 @@
 #include "carrier/time_reached.h"
 #include "model/timers.h"
 #include "protocol/grants.h"
+#include "protocol/relay_proof.h"
 #include "protocol/tallies.h"
 #include "simulator/physics.h"
 
@@ -355,6 +356,7 @@ class Agent::Parts final : private dataplane::Listener {
     protocol::LinkReports reports = monitor.reports(now_);
     devices.report(now_, reports.reports);
     reports.programs = programs_.reports(now_);
+    if (feature_version_ >= protocol::kRelayProofVersion) reports.relay_key = settings.relay_key;
     reports.relayed = relay_.on_heartbeat(reports, now_.plant);
     return reports;
   }

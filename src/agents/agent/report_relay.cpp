@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/timers.h"
+#include "protocol/relay_proof.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -21,12 +22,16 @@ std::vector<protocol::RelayedReport> ReportRelay::on_heartbeat(const protocol::L
   std::erase_if(newest_, [&](const auto& entry) {
     return !entry.second.is_queued && !is_within(timers::kLease, entry.second.report.at_us, now);
   });
+  const auto keep_own = [&](protocol::RelayedReport report) {
+    if (own.relay_key) report.proof = proof_of(report, *own.relay_key);
+    keep(report, true, now);
+  };
   for (const protocol::LinkReport& report : own.reports) {
     const Subject subject(report.witness, report.link, report.way);
     // The controllers have had its last word on an older silence.
     if (report.state == protocol::LinkState::silent && report.since_us > answered_us_ - micros(timers::kPromise)) {
       silences_[subject] = now;
-      keep({report.witness, report.link, report.way, now, std::max<Micros>(1, now - report.since_us)}, true, now);
+      keep_own({report.witness, report.link, report.way, now, std::max<Micros>(1, now - report.since_us)});
     } else if (report.state == protocol::LinkState::silent || report.state == protocol::LinkState::starting) {
       silences_.erase(subject);
     }
@@ -37,7 +42,7 @@ std::vector<protocol::RelayedReport> ReportRelay::on_heartbeat(const protocol::L
   });
   for (const auto& [subject, seen_us] : silences_) {
     const auto& [witness, link, way] = subject;
-    if (seen_us != now) keep({witness, link, way, now}, true, now);
+    if (seen_us != now) keep_own({witness, link, way, now});
   }
 
   std::vector<protocol::RelayedReport> others;

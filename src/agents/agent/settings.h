@@ -7,6 +7,7 @@
 
 #include "model/timers.h"
 #include "protocol/clock.h"
+#include "protocol/link_report.h"
 
 namespace hollowmere::agent {
 
@@ -21,6 +22,7 @@ struct Settings {
   bool has_real_devices = false;                // its hosted devices are pinged over the network, and not simulated
   std::optional<protocol::TimeMark> time_mark;  // the last that an earlier process has saved
   bool has_booted = false;                      // since then, so the carrier's more exact record is gone
+  protocol::RelayKey relay_key;
 };
 
 }  // namespace hollowmere::agent

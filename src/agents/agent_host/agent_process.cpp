@@ -51,6 +51,7 @@ agent::Settings completed(const AgentOptions& options, const std::string& addres
   settings.address = address;
   settings.controllers = options.controllers.size();
   settings.boot = net::random_number();
+  settings.relay_key = {net::random_number(), net::random_number()};
   // A cluster on loopback sends nothing to the addresses in its plant.
   settings.has_real_devices = !net::parse_address(net::address_in(address), 0).loopback();
   return settings;

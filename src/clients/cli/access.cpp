@@ -108,6 +108,7 @@ std::vector<net::Certificate> certificates_in_use(const client::Settings& settin
       absl::Time since;
       absl::ParseTime(absl::RFC3339_full, text_of(one, "valid_from"), &since, nullptr);
       all.push_back({text_of(one, "name"), text_of(one, "issuer"), key, absl::ToUnixMicros(since)});
+      for (const json::value& node : list_of(one, "nodes")) all.back().nodes.emplace_back(node.as_string());
     }
   };
   client::Client any(settings);
@@ -150,7 +151,11 @@ int revoke(client::Client& client, const Arguments& arguments) {
 
   const bool was_in_use =
       std::erase_if(others, [&](const auto& one) { return one.key_sha256 == found.key_sha256; }) > 0;
-  std::erase_if(others, [&](const net::Certificate& one) { return one.name != found.name; });
+  // An agent is named after its first node, so one whose nodes have changed can be connected under another name.
+  std::erase_if(others, [&](const net::Certificate& one) {
+    const bool shares_a_node = std::ranges::find_first_of(one.nodes, found.nodes) != one.nodes.end();
+    return one.name != found.name && (was_in_use || !shares_a_node);
+  });
   std::ranges::sort(others, {}, &net::Certificate::not_before_us);
   const bool has_missed = !others.empty() && others.front().not_before_us <= found.not_before_us;
   if (arguments.json()) {

@@ -194,7 +194,9 @@ Certificate describe(const X509& certificate) {
       identity.nodes.empty() ? common_name(X509_get_subject_name(&certificate)) : "agent-" + identity.nodes.front(),
       common_name(X509_get_issuer_name(&certificate)),
       sha256_of({reinterpret_cast<const char*>(key), static_cast<std::size_t>(size)}),
-      wall_time_of(X509_get0_notBefore(&certificate)), wall_time_of(X509_get0_notAfter(&certificate))};
+      wall_time_of(X509_get0_notBefore(&certificate)),
+      wall_time_of(X509_get0_notAfter(&certificate)),
+      identity.nodes};
   OPENSSL_free(key);
   return described;
 }

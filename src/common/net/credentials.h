@@ -45,6 +45,7 @@ struct Certificate {
   std::string key_sha256;    // of its public key, in hexadecimal
   Micros not_before_us = 0;  // since 1970
   Micros not_after_us = 0;
+  std::vector<std::string> nodes;  // that an agent's speaks for
 };
 
 // Cheap to copy, and safe to share between threads. Copies share what is reloaded and revoked.

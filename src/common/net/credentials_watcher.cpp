@@ -10,6 +10,22 @@
 #include "base/log.h"
 
 namespace hollowmere::net {
+namespace {
+
+std::mutex refusal_mutex;
+std::string refusal;
+
+void set_refusal(std::string cause) {
+  const std::scoped_lock lock(refusal_mutex);
+  refusal = std::move(cause);
+}
+
+}  // namespace
+
+std::string refused_credentials() {
+  const std::scoped_lock lock(refusal_mutex);
+  return refusal;
+}
 
 CredentialsWatcher::CredentialsWatcher(std::function<bool()> reload)
     : thread_([reload = std::move(reload)](const std::stop_token& stop) {
@@ -23,10 +39,13 @@ CredentialsWatcher::CredentialsWatcher(std::function<bool()> reload)
           try {
             if (reload()) log(Level::info, "credentials_reloaded");
             fault.clear();
+            set_refusal({});
           } catch (const std::runtime_error& error) {
             // Files are copied one by one, so a fault that is seen once means nothing.
             repeats = std::exchange(fault, error.what()) == error.what() ? repeats + 1 : 0;
-            if (repeats == 1) log(Level::error, "credentials_not_reloaded", {{"cause", fault}});
+            if (repeats != 1) continue;
+            log(Level::error, "credentials_not_reloaded", {{"cause", fault}});
+            set_refusal(fault);
           }
         }
       }) {

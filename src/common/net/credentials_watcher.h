@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <thread>
 
 namespace hollowmere::net {
@@ -14,5 +15,8 @@ class CredentialsWatcher {
  private:
   std::jthread thread_;
 };
+
+// Why this process's files are no good, so that it goes on with what it read earlier. Empty if they are good.
+std::string refused_credentials();
 
 }  // namespace hollowmere::net

@@ -47,7 +47,15 @@ struct RelayedReport {
   std::optional<Way> way;
   Micros at_us = 0;
   Micros silent_for_us = 0;  // 0 if it works again
-  TAGS(witness = 1, link = 2, way = 3, at_us = 4, silent_for_us = 5);
+  std::uint64_t proof = 0;   // protocol/relay_proof.h
+  TAGS(witness = 1, link = 2, way = 3, at_us = 4, silent_for_us = 5, proof = 6);
+};
+
+// Random for each start of an agent. No other agent learns it.
+struct RelayKey {
+  std::uint64_t high = 0;
+  std::uint64_t low = 0;
+  TAGS(high = 1, low = 2);
 };
 
 // All that one agent knows now. Each node listed is alive, and vouches for those of its links that have no report.
@@ -58,7 +66,8 @@ struct LinkReports {
   Micros stall_us = 0;                    // the longest of its host's recent stalls
   bool is_behind = false;                 // its host is short of processor time (agent/lost_time.h)
   std::vector<RelayedReport> relayed;     // for other agents (agent/report_relay.h)
-  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relayed = 6, stall_us = 4);
+  std::optional<RelayKey> relay_key;      // that proves what it has others relay from now on
+  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relayed = 6, stall_us = 4, relay_key = 50);
 };
 
 }  // namespace hollowmere::protocol

@@ -105,6 +105,7 @@ void list_certificates(Call& call) {
       entry.add("name", one.name).add("key_sha256", one.key_sha256).add("issuer", one.issuer);
       format::write_time(entry.key("valid_from"), one.not_before_us);
       format::write_time(entry.key("expires"), one.not_after_us);
+      entry.list("nodes", one.nodes);
     });
     out.objects("revoked", access ? access->revoked : std::vector<ledger::RevokedKey>(),
                 [](Object& entry, const ledger::RevokedKey& key) {

@@ -45,13 +45,18 @@ void judge_controllers(std::vector<Problem>& problems, const controller::Cluster
     for (const std::string& name : member.second_agents) claimed.add(name);
   }
   problems.push_back(std::move(claimed));
-  Problem faulty{"controller", "failed_check", false, "with a fault of its own in the last hour"};
-  for (std::size_t index = 0; index < cluster.members.size(); ++index) {
-    if (cluster.members[index].failed_check.empty()) continue;
-    faulty.add(fmt::to_string(index));
-    faulty.example = cluster.members[index].failed_check;
-  }
-  problems.push_back(std::move(faulty));
+  const auto add_accounts = [&](Problem problem, std::string health::MemberStatus::*account) {
+    for (std::size_t index = 0; index < cluster.members.size(); ++index) {
+      if ((cluster.members[index].*account).empty()) continue;
+      problem.add(fmt::to_string(index));
+      problem.example = cluster.members[index].*account;
+    }
+    problems.push_back(std::move(problem));
+  };
+  add_accounts({"controller", "failed_check", false, "with a fault of its own in the last hour"},
+               &health::MemberStatus::failed_check);
+  add_accounts({"controller", "refused_credentials", false, "with a token or certificate file that it has not taken"},
+               &health::MemberStatus::refused_credentials);
 }
 
 // An open connection outlives its certificate, so nothing else shows the danger until one breaks.

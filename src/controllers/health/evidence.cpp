@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "model/hosted.h"
+#include "protocol/relay_proof.h"
 
 namespace hollowmere::health {
 namespace {
@@ -74,7 +75,7 @@ const LinkReport* Testimony::report_on(const Way& way) const {
 
 const protocol::RelayedReport* Testimony::relayed_on(LinkIndex link, const std::optional<Way>& way,
                                                      PlantTime now) const {
-  // Nothing proves who made a relayed report, so none counts against an agent that still speaks for itself.
+  // No relayed report counts against an agent that still speaks for itself, since some have no proof.
   if (now - sent() < timers::kHeartbeatEvery * 3 / 2) return nullptr;
   const auto found = std::ranges::find_if(relayed, [&](const protocol::RelayedReport& report) {
     return report.link == link && report.way == way && now - plant_time(report.at_us) < timers::kLease;
@@ -137,11 +138,14 @@ void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now
   const auto is_alike = [&](const protocol::RelayedReport& old) {
     return old.link == report.link && old.way == report.way;
   };
+  // Each neighbour repeats it, and one copy is enough to check.
+  const auto known = std::ranges::find_if(last.relayed, is_alike);
+  if (known != last.relayed.end() && known->at_us >= report.at_us) return;
+  if (last.relay_key && report.proof != proof_of(report, *last.relay_key)) return;
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
-    return (is_alike(old) && old.at_us < report.at_us) || now - plant_time(old.at_us) >= timers::kLease;
+    return is_alike(old) || now - plant_time(old.at_us) >= timers::kLease;
   });
-  if (last.relayed.size() < kMostOfANode && std::ranges::none_of(last.relayed, is_alike))
-    last.relayed.push_back(report);
+  if (last.relayed.size() < kMostOfANode) last.relayed.push_back(report);
 }
 
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
@@ -199,6 +203,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     last.node = node;
     last.read_at = now;
     last.relayed.clear();
+    last.relay_key = heartbeat.links.relay_key;
     last.is_behind = heartbeat.links.is_behind;
     last.boot = boot;
     last.local_us = heartbeat.local_us;

@@ -27,6 +27,7 @@ struct Testimony {
   bool is_behind = false;   // its host is short of processor time
   PlantTime read_at;
   std::vector<protocol::RelayedReport> relayed;  // what it has said since, by way of other agents
+  std::optional<protocol::RelayKey> relay_key;   // that must prove those
   Micros restarted_us =
       -kNever;  // its agent's last process had ended by then, if this one came within that one's lease
 

@@ -10,6 +10,7 @@
 #include "health/judge_programs.h"
 #include "model/hosted.h"
 #include "model/timers.h"
+#include "net/credentials_watcher.h"
 
 namespace hollowmere::health {
 namespace {
@@ -288,6 +289,7 @@ MemberStatus Monitor::own_status(const Situation& at) const {
   for (const auto& [name, rejected_at] : second_agents_) status.second_agents.push_back(name);
   if (at.now - failed_check_.second < kNameFailedCheckFor) status.failed_check = failed_check_.first;
   status.vouching = vouching_;
+  status.refused_credentials = net::refused_credentials();
   status.wall_lead_us = wall_lead_us();
   return status;
 }

@@ -32,8 +32,9 @@ struct MemberStatus {
   std::optional<Micros> wall_lead_us;      // as in WallClocks
   std::string failed_check;                // the last that it has contained, if that was of late
   std::optional<Vouching> vouching;
+  std::string refused_credentials;  // why it goes on with earlier tokens or certificates than its files have
   TAGS(heard = 1, quarantined = 2, applied = 3, revision = 4, agents = 5, lags = 6, ailment = 7, second_agents = 8,
-       wall_lead_us = 30, failed_check = 40, vouching = 41);
+       wall_lead_us = 30, failed_check = 40, vouching = 41, refused_credentials = 42);
 };
 
 struct AgentStatus {

@@ -1,0 +1,21 @@
+# U19, W10: any agent could speak for one whose heartbeat was late
+
+**Found by** a reviewer, which is a model, in the fix of K36.
+
+**How it showed.** Only by reading. With one stolen agent's key, a heartbeat could say that another agent's link was silent, or worked again, once that agent was 150 ms late.
+
+**Cause.** A relayed report named its witness, and nothing proved that.
+
+**Fix.** Each run of an agent makes a random key, and puts it in its heartbeats, which only controllers get. Its relayed reports carry 64 bits of an HMAC under that key. A controller that knows the key drops any other report.
+
+**Tests.** `Verdicts.U19*` and `CutOffAgent.U19*`.
+
+| Not chosen | Why |
+|---|---|
+| Signatures, with public keys in the ledger | One heartbeat may bring 256 reports. To check as many signatures would let any agent keep the leader's main thread busy. |
+| The HMAC's key in the ledger | Backups would hold a secret, and so far they hold only hashes. |
+| Believing nothing of an agent whose key is unknown | After a controller's restart, K36 would be back: a running chain is revoked. |
+
+**Cost.** About 25 bytes in each heartbeat, and 10 in a relayed report, from feature version 5. An earlier agent would drop the proof as it passes a report on.
+
+**Left.** A controller that has not heard the witness since its own start has no key, and believes the report. An agent on a report's way can still drop it, or push it out with a newer forgery. The controllers then hear nothing, as if there were no relay.

@@ -1,0 +1,18 @@
+#pragma once
+
+// A relayed report passes through other agents, so it carries a proof of who made it. Its witness tells its key only to
+// the controllers, in its own heartbeats.
+
+#include <cstdint>
+
+#include "protocol/link_report.h"
+
+namespace hollowmere::protocol {
+
+// An agent of an earlier version drops the proof from a report that it passes on.
+inline constexpr std::uint32_t kRelayProofVersion = 5;
+
+// The first 64 bits of an HMAC-SHA256 of all the report's other fields.
+std::uint64_t proof_of(RelayedReport report, const RelayKey& key);
+
+}  // namespace hollowmere::protocol
