@@ -23,6 +23,10 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [keeping-time](keeping-time.md): clocks without controllers, and under a slew.
 - [absent-evidence](absent-evidence.md): silence is no sign of health.
 - [containment](containment.md): a failed check costs one request.
+- [sink-leases](sink-leases.md): a word to a sink is good only until the next host may have begun.
+- [undo-holds-what-was-done](undo-holds-what-was-done.md): an undo file holds what its run did, and not what it asked.
+- [seeds-keep-their-scenes](seeds-keep-their-scenes.md): a change of the product draws no other faults.
+- [second-reading-for-0.6.0](second-reading-for-0.6.0.md): verdicts on the tests that the fixes changed.
 - [agents-at-the-door](agents-at-the-door.md): each message is checked once.
 
 ## Aims and figures

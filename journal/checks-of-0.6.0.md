@@ -17,6 +17,9 @@ All testers are models that had not written the code. Each find has a script on 
 | Later fixes | Hosts, verdicts, clocks and shared processes | 8, among them N1821, N1822 and N1909 | All |
 | Later fixes | Commands and changes | 10, among them N1842, N1862, N1863, N1865 to N1869 and N1908 | All |
 | Later fixes | Adapters and exported scripts | 8: N1921 to N1928 | 7 |
+| c15982e8 | The core, with records and 54 minutes of random requests | 10, among them N1932, N1960, N1975, N2030, N2051 and N2053 to N2055 | 2 |
+| c15982e8 | Clients and adapters | 11, among them N1945, N1976 to N1982 and N2031 | 3 |
+| c15982e8 | The operator's tools, with 205 upgrades | 7: N1930, N1931, N1933 to N1935, N2050 and N2052 | 2 |
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 
@@ -28,7 +31,7 @@ Three testers found 25 regressions in half an hour each, in fixes that had all p
 
 Six developers mended one family each. CI's seeds all passed after their first merge, and six failed after the second.
 Three were N1744 and two were N1764, both caused by fixes and mended. The sixth was N1765.
-No campaign of fresh seeds has run, and a seed still changes its scene with the product.
+Since then [a seed keeps its scene](seeds-keep-their-scenes.md).
 
 ## Changed tests
 
@@ -52,3 +55,17 @@ Their folders keep the testers' near-identical libraries, since each goes when i
 
 Compiling set the pace. A file takes about 10 s, and `-O0` saved only a fifth of that, since the time goes into headers. With six trees on 24 cores, one rebuild after a merge took a quarter of an hour.
 So the developers merged at two fixed times, and shared each rebuild through the compiler's cache.
+
+## CI filled its disk
+
+CI ran out of disk in the middle of its tests. Its three builds took 28 GB, and it shares a disk with the developers' trees, which had left 14 GB.
+Most of a test program was debug information, so that is now compressed at the link: `hollowmere` went from 182 to 81 MB.
+
+## The scripts of earlier releases' bugs
+
+On c15982e8, the scripts of 122 earlier bugs and 36 earlier findings showed nothing that 0.5.0 does not show. That of N42 had no verdict on the loaded machine, and passed when it was run again. Two needed nginx and Prometheus, which they did not get.
+
+## K2, tried and not merged
+
+A controller whose own host keeps stalling it could give its peers as much longer, up to 0.6 s, unless a repair is waiting. With that, all 16 seeds of K2's marked test had at most one election, and the replica's tests passed.
+It changes the timing of every election on a busy host, and the simulation's sets have not run with it, so it is not in the product.
