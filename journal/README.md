@@ -27,6 +27,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [undo-holds-what-was-done](undo-holds-what-was-done.md): an undo file holds what its run did, and not what it asked.
 - [seeds-keep-their-scenes](seeds-keep-their-scenes.md): a change of the product draws no other faults.
 - [second-reading-for-0.6.0](second-reading-for-0.6.0.md): verdicts on the tests that the fixes changed.
+- [second-reading-of-later-fixes](second-reading-of-later-fixes.md): the same for later fixes. Four changes are weaker.
 - [agents-at-the-door](agents-at-the-door.md): each message is checked once.
 
 ## Aims and figures
