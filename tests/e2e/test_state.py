@@ -217,6 +217,17 @@ class Counter(harness.TestCase):
         self.replace_keeper(Path.unlink, node="edge-3")
         self.check_counts(power_losses=1)
 
+    def test_n2032_a_change_of_such_a_chain_can_be_undone(self):
+        layout = plant(camera={"stall": "host"}, plc={"host": ["edge-3"]}, passive=True, buffer_bytes=4_000_000)
+        spec, undo = chain(), self.folder / "undo.json"
+        spec["stages"][0]["on"] = ["edge-3"]
+        self.run_chain(spec, layout)
+        before = self.cluster.status("c")["spec"]
+        self.cluster.cli("apply", "-f", self.write("new.json", {**spec, "labels": {"shift": "late"}}), "--undo", undo)
+        self.assertNotEqual(self.cluster.status("c")["spec"], before)
+        self.cluster.cli("apply", "-f", undo)
+        self.assertEqual(self.cluster.status("c")["spec"], before)
+
     def test_a_new_program_begins_empty_and_a_state_that_is_too_large_fails_its_trial(self):
         self.run_chain(chain())
         other = self.python(PYTHON_COUNTER, "edge-1", "other", stdout=subprocess.PIPE, text=True)
