@@ -15,14 +15,11 @@ The chains of a batch that keeps overrunning are first tried one at a time.
 
 **Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and the four after it in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
 
-**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period.
+**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld, which a test marks as expected to fail.
 
-## Slow frames between quick ones
+## Slow frames between quick ones: tried and undone
 
-**Cause.** One quick frame cleared the record, so a camera whose every other frame was slow was never withheld.
+One quick frame clears the record. So we let each turn that another chain missed put the slow frames ten quick ones in debt, and kept the record until that was paid. The marked test passed.
 
-**Fix.** Each turn that another chain misses puts the slow frames ten quick ones in debt, and the record stays until that is paid. Quick frames always get the program, and the next slow one brings the hold back.
-
-**Tests.** `SlowFramesBetweenQuickOnesAreWithheldToo`, and `RareOverrunsWithholdNothing` for the other side.
-
-**What is left.** Frames that are slow so rarely that the others miss fewer than one turn in ten are not withheld. A stricter rule would turn the stalls of a busy host into outages.
+An independent tester, which is a model, then found two worse bugs. A model's own pauses of 0.25 s every 2 s got 138 of one chain's 400 sound frames withheld. And one slow frame after a mended camera brought back a hold of 19 s.
+The record had kept its count of overruns and its hold too. A second try should clear those after a few quick frames in a row.

@@ -582,11 +582,7 @@ void Calls::note_overrun(const Call& call) {
 void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
   if (!call.batch) return;
   if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant, now.plant);
-  if (!done.is_at_work) {
-    slow_frames_.note_crowded_out(call.program, call.frames());
-  } else if (call.is_alone() || call.is_slow_suspect) {
-    slow_frames_.note_overdue(call.program, call.frames(), call.called_us);
-  }
+  if (!done.is_at_work) slow_frames_.note_crowded_out(call.program, call.frames());
   if (!call.batch->waits_for.empty())
     shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
 }

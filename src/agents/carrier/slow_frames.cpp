@@ -1,8 +1,6 @@
 #include "carrier/slow_frames.h"
 
 #include <algorithm>
-#include <tuple>
-#include <utility>
 
 #include "model/timers.h"
 
@@ -13,30 +11,18 @@ namespace {
 constexpr std::int32_t kFewestOverruns = 3;
 // The program may have been slow on any frame, and be well again.
 constexpr Micros kFirstHold = micros(timers::kFailingAfter);
-// So frames are withheld only if they keep costing the others more than a tenth of what they get themselves.
-constexpr std::int32_t kDebtForAMissedTurn = 10;
-constexpr std::int32_t kMostDebt = 20 * kDebtForAMissedTurn;
 
 }  // namespace
 
-void SlowFrames::note_overdue(const attachment::Program& program, const Frames& frames, Micros called_us) {
-  auto& records = records_[program];
-  Record& record = records.try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second;
-  // The first slow frame after quick ones was the try.
-  if (!std::exchange(record.is_slow, true)) record.next_try_us = called_us + record.hold_us;
-}
-
 void SlowFrames::note_overrun(const attachment::Program& program, const Frames& frames, bool is_alone,
                               Micros called_us) {
-  note_overdue(program, frames, called_us);
-  auto& records = records_.at(program);
-  Record& record = records.at(frames);
+  auto& records = records_[program];
   // One more chain's frames are slow, so it is open again whether a hold helps anybody.
-  if (++record.overruns == 1) {
-    for (auto& [other, known] : records) {
-      if (other != frames) std::tie(known.has_harmed, known.debt) = std::pair(false, 0);
-    }
+  if (!records.contains(frames)) {
+    for (auto& [other, record] : records) record.has_harmed = false;
   }
+  Record& record = records.try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second;
+  ++record.overruns;
   record.lone_overruns += is_alone ? 1 : 0;
 }
 
@@ -45,29 +31,20 @@ std::optional<std::int32_t> SlowFrames::suspicion_of(const attachment::Program& 
   const auto found = records_.find(program);
   if (found == records_.end()) return std::nullopt;
   const auto own = found->second.find(frames);
-  if (own == found->second.end() || !own->second.is_slow || own->second.overruns < kFewestOverruns ||
+  if (own == found->second.end() || own->second.overruns < kFewestOverruns ||
       now - own->second.since_us < micros(timers::kDoubtAfter))
     return std::nullopt;
   return own->second.lone_overruns;
 }
 
 void SlowFrames::note_in_time(const attachment::Program& program, const Frames& frames) {
-  const auto found = records_.find(program);
-  if (found == records_.end()) return;
-  const auto own = found->second.find(frames);
-  if (own == found->second.end()) return;
-  own->second.is_slow = false;
-  if (--own->second.debt <= 0) found->second.erase(own);
+  if (const auto found = records_.find(program); found != records_.end()) found->second.erase(frames);
 }
 
 void SlowFrames::note_crowded_out(const attachment::Program& program, const Frames& frames) {
   const auto found = records_.find(program);
   if (found == records_.end() || found->second.contains(frames)) return;
-  for (auto& [slow, record] : found->second) {
-    if (slow.chain == frames.chain || !record.is_slow) continue;
-    record.has_harmed = true;
-    record.debt = std::min(record.debt + kDebtForAMissedTurn, kMostDebt);
-  }
+  for (auto& [slow, record] : found->second) record.has_harmed |= slow.chain != frames.chain;
 }
 
 bool SlowFrames::withholds(const attachment::Program& program, const Frames& frames, Micros period_us, Micros now) {
@@ -83,7 +60,6 @@ bool SlowFrames::withholds(const attachment::Program& program, const Frames& fra
   }
   Record& record = own->second;
   record.active_us = now;
-  if (!record.is_slow) return false;
   if (!record.has_harmed || now > record.shared_until_us ||
       suspicion_of(program, frames, now).value_or(0) < kFewestOverruns) {
     record.hold_us = 0;

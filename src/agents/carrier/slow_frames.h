@@ -14,16 +14,11 @@ namespace hollowmere::carrier {
 // One frame is let through from time to time, since only that can show that the camera has been mended. If the program
 // is slow on every chain's frames, no hold would help anybody, and there is none.
 //
-// Quick frames between the slow ones get the program, but clear the record only when they outweigh the harm.
-//
 // A batch is as slow as its slowest frame. So the chains of one that keeps overrunning are first tried one at a time.
 class SlowFrames {
  public:
   using Frames = Quarantine::Frames;
 
-  // A process still has one of these frames when its turn ends. Whether it is slow shows only later, but the other
-  // chains miss their turns meanwhile.
-  void note_overdue(const attachment::Program& program, const Frames& frames, Micros called_us);
   // The program has taken longer than was booked, or is far overdue. `is_alone` if no other frame in hand can have been
   // the cause.
   void note_overrun(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us);
@@ -44,7 +39,7 @@ class SlowFrames {
   void clear() { records_.clear(); }
 
  private:
-  // Of frames whose last call has overrun, or that are in debt.
+  // Of frames whose last call has overrun.
   struct Record {
     std::int32_t overruns = 0;
     std::int32_t lone_overruns = 0;
@@ -52,8 +47,6 @@ class SlowFrames {
     Micros active_us = 0;              // when the last of these frames came
     bool has_harmed = false;           // another chain, whose own frames are not slow
     Micros shared_until_us = -kNever;  // such a chain's next frame will have come by then
-    std::int32_t debt = 0;             // the quick frames that would make up for such chains' missed turns
-    bool is_slow = true;               // the last call has overrun
     Micros hold_us = 0;                // zero while they are not withheld
     Micros next_try_us = 0;
   };
