@@ -119,6 +119,13 @@ class AttachedSuccessors(lines.Line):
         self.assertEqual((self.status("old")["spec"]["stages"][0]["program"], self.states("extra")),
                          ("v3", ["retired"]))
 
+    def test_n2033_a_rollback_does_not_pass_for_the_trial_of_a_successor(self):
+        self.stop_old_line()
+        self.apply(attached("new", "v1"), "--no-wait")
+        self.apply([attached("new", "v2"), attached("old", "v2")], "--atomic", "--timeout", "1s", expect=5)
+        self.apply(attached("new", "v1"), *PRUNE, "--atomic", "--timeout", "1s", expect=3)
+        self.assertNotIn(self.states("old"), (["retiring"], ["retired"]))
+
     def test_n1985_a_plan_calls_the_rollback_of_a_trial_a_change(self):
         self.stop_old_line()
         self.apply(attached("old", "v2"), "--no-wait")

@@ -2,6 +2,7 @@
 // chain. The command waits for them, and the ledger tests them again in the decision that retires the old ones.
 
 #include "cli/changeover.h"
+#include "cli/selection.h"
 #include "cli/statuses.h"
 #include "controller/request.h"
 
@@ -63,7 +64,11 @@ Changeover::Extras Changeover::conditions_of_whole(std::span<Item* const> items)
   if (std::ranges::none_of(items, [](const Item* item) { return item->change.pruned; })) return extras;
   const Routes pruned = pruned_routes();
   for (const Item* item : items) {
-    if (!item->change.spec || !is_in_force(item->before) || item->alters_open) continue;
+    if (!item->change.spec || !is_in_force(item->before)) continue;
+    // A correction gets a trial of its own, unless it only goes back to the committed spec.
+    client::Change committed;
+    if (item->alters_open && is_in_force(item->committed)) pin(committed, item->committed, *plant_);
+    if (item->alters_open && !are_same(item->change.spec, committed.if_spec)) continue;
     if (flag_of(item->before, "successor") || (is_attached(item->before) && pruned.contains(route_of(item->before))))
       extras.if_chains.push_back({item->change.id, "tried"});
   }
