@@ -20,6 +20,8 @@ All testers are models that had not written the code. Each find has a script on 
 | c15982e8 | The core, with records and 54 minutes of random requests | 10, among them N1932, N1960, N1975, N2030, N2051 and N2053 to N2055 | 2 |
 | c15982e8 | Clients and adapters | 11, among them N1945, N1976 to N1982 and N2031 | 3 |
 | c15982e8 | The operator's tools, with 205 upgrades | 7: N1930, N1931, N1933 to N1935, N2050 and N2052 | 2 |
+| Their fixes | States, plant time, hosts and sinks | 6: N2032 and N2034 to N2037 | 5 |
+| Their fixes | Changes, undo and shared processes | 7: N2033, N2038 to N2040, and two that undid a fix of N1638 | 5 |
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 

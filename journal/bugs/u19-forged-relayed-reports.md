@@ -8,7 +8,7 @@
 
 **Fix.** Each run of an agent makes a random key, and puts it in its heartbeats, which only controllers get. Its relayed reports carry 64 bits of an HMAC under that key. A controller that knows the key drops any other report.
 
-**Tests.** `Verdicts.U19*` and `CutOffAgent.U19*`.
+**Tests.** `Verdicts.U19*` and `CutOffAgent.U19*`. They use the new fields, and were not run without the fix.
 
 | Not chosen | Why |
 |---|---|
