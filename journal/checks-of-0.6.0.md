@@ -71,3 +71,7 @@ On c15982e8, the scripts of 122 earlier bugs and 36 earlier findings showed noth
 
 A controller whose own host keeps stalling it could give its peers as much longer, up to 0.6 s, unless a repair is waiting. With that, all 16 seeds of K2's marked test had at most one election, and the replica's tests passed.
 It changes the timing of every election on a busy host, and the simulation's sets have not run with it, so it is not in the product.
+
+## The scripts outgrew their four parts
+
+Under ASan, at idle priority beside other work, all four parts of `scripts_test` ran into the limit of 1,200 s, with 917 of about 1,280 scripts done and none failed. They are now cut into 24 parts. The scripts and the limit are the same.

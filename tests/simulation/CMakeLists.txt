@@ -13,10 +13,11 @@ target_link_libraries(simulation PRIVATE simulation_main simulation_parts alloca
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(scripts_test EXCLUDE_FROM_ALL ${scripts})
 target_link_libraries(scripts_test PRIVATE simulation_parts GTest::gmock GTest::gtest_main)
-foreach(index RANGE 3)
+# Under ASan, on a busy machine, a quarter of them takes longer than one test may.
+foreach(index RANGE 23)
   add_test(NAME simulation.scripts.${index} COMMAND scripts_test)
   set_tests_properties(simulation.scripts.${index} PROPERTIES
-                       ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${index}")
+                       ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=${index}")
 endforeach()
 add_dependencies(tests simulation scripts_test)
 
