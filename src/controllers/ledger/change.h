@@ -46,6 +46,8 @@ struct Change {
   // Until a timed one's instant: the chains for which it asks the spec that they had when it was set. Ascending. One of
   // these joins `chains` only if a put is about to give it another spec.
   std::vector<std::string> as_they_are;
+  std::vector<std::uint64_t> kept_specs;  // for each of those: a digest of that spec (ledger/kept_chains.h)
+  std::optional<Stamp> decided;           // if an operator has committed or cancelled it: who, and when
 
   [[nodiscard]] bool is_open() const { return state != ChangeState::committed && state != ChangeState::aborted; }
   // Whether a failure at that time aborts it.
@@ -56,7 +58,8 @@ struct Change {
   [[nodiscard]] Micros due_us() const;
 
   TAGS(id = 1, state = 2, chains = 3, at = 4, instant_us = 5, interrupts = 6, first_result_us = 7, reason = 8, made = 9,
-       changed_wall_us = 10, has_programs = 11, knows_who_left = 12, done_at_once = 13, left = 14, as_they_are = 15);
+       changed_wall_us = 10, has_programs = 11, knows_who_left = 12, done_at_once = 13, left = 14, as_they_are = 15,
+       kept_specs = 16, decided = 17);
 };
 
 using ChangePtr = std::shared_ptr<const Change>;
