@@ -346,6 +346,9 @@ struct ChainRecord {
   std::vector<StateNames> state_names;
   // The committed spec worked when it last had the frames, so a spec on trial must leave states that fit it.
   bool spares_old_states = false;
+  // Since then, the sinks for which it has run a stage on their own host, as release 0.5.0 allowed, and never with a
+  // copy (model/state_copy.h). It may go back to such a spec.
+  std::vector<NodeIndex> sinks_without_copy;
 
   std::vector<Stint> stints;           // by end, and then by time
   std::optional<Interlude> interlude;  // its last
@@ -353,7 +356,7 @@ struct ChainRecord {
   TAGS(revision = 3, changed_us = 5, duty = 7, changed = 30, applied = 31, failed_change = 51, on_fallback = 70,
        duty_ended_us = 100, last_change = 101, order = 102, unconfirmed = 103, aborting = 104, old_room = 106,
        is_successor = 110, stateful_since_us = 160, served_grant = 161, state_witnesses = 162, state_claims = 163,
-       state_names = 164, spares_old_states = 165, stints = 170, interlude = 190);
+       state_names = 164, spares_old_states = 165, sinks_without_copy = 166, stints = 170, interlude = 190);
 };
 
 // What a status has only while its chain is in an open change.

@@ -19,9 +19,11 @@ struct StateWitness {
   NodeIndex node = 0;
   Micros since_us = 0;       // when the first grant of this stay was made
   Micros until_us = kNever;  // when the last was freed
+  // The deadline of its last frame, once the sources have confirmed that they send it no more.
+  Micros last_due_us = kNever;
   bool operator==(const StateWitness&) const = default;
 
-  TAGS(sink = 1, node = 2, since_us = 3, until_us = 4);
+  TAGS(sink = 1, node = 2, since_us = 3, until_us = 4, last_due_us = 5);
 };
 
 // A result of a spec that lacks this state has ended its line, if that began before then.

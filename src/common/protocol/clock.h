@@ -15,7 +15,10 @@ struct Clock {
   std::optional<Micros> echo_local_us;  // the asker's monotonic clock when it asked
   Micros plant_us = 0;
   Micros behind_us = 0;  // the most by which the speaker's own clock may be behind
-  TAGS(echo_local_us = 1, plant_us = 2, behind_us = 3);
+  // Names a stretch in which plant time has not gone back. It gets a new name whenever no running clock has carried it
+  // through a restart of the controllers. 0 if the speaker does not say.
+  std::uint64_t era = 0;
+  TAGS(echo_local_us = 1, plant_us = 2, behind_us = 3, era = 40);
 
   [[nodiscard]] bool is_valid() const {
     return is_instant(plant_us) && is_instant(echo_local_us.value_or(0)) && is_instant(behind_us);
@@ -33,7 +36,8 @@ struct TimeMark {
 
   std::uint64_t cluster = 0;  // whose time it is
   Micros plant_us = 0;
-  TAGS(cluster = 1, plant_us = 2);
+  std::uint64_t era = 0;  // as in Clock; 0 while that machine may have got further in an earlier one
+  TAGS(cluster = 1, plant_us = 2, era = 3);
 };
 
 // Plant time less the monotonic clock, after an answer that came at `local_us`.

@@ -45,7 +45,8 @@ struct Heartbeat {
   std::optional<std::uint32_t> controller;  // the one that it subscribes to
   bool wants_ack = false;
   std::uint64_t cluster = 0;  // whose time and table it has, if it has been told
-  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30);
+  std::uint64_t era = 0;      // of that time (Clock::era), while it has no controller
+  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30, era = 41);
 };
 
 // Ends each frame that changes an agent's table, which is then the ledger's at that revision.
