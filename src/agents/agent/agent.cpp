@@ -591,6 +591,8 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(protocol::Testimony testimony) { dataplane.give(std::move(testimony)); }
 
+  void take(const protocol::HostCheck& /*for which it has not asked*/) {}
+
   void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 
   void take(const protocol::Remove& message) {

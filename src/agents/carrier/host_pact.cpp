@@ -1,7 +1,6 @@
 #include "carrier/host_pact.h"
 
 #include <algorithm>
-#include <limits>
 #include <tuple>
 
 namespace hollowmere::carrier {
@@ -12,8 +11,6 @@ constexpr std::size_t kMostStints = 16;
 constexpr std::size_t kRoomForNews = protocol::kMaxDatagramBytes - 120;
 // Agents whose clocks differ by more have stepped.
 constexpr Micros kMostClockLead = 100 * kMillisecond;
-
-constexpr NodeIndex kUnknownHost = std::numeric_limits<NodeIndex>::max();
 
 // It does not depend on the numbers, so news that has fitted in one word fits in the next.
 std::size_t most_bytes_of(const protocol::EndNews& news) { return 122 + news.chain.size() + 48 * news.stints.size(); }
@@ -125,7 +122,7 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
     const Micros stops_local =
         silent_by({.promised_local = restored_local_, .echoed_local = now.local}, restored_local_);
     if (now.local < stops_local && end.served.end_us < now.plant - micros(timers::kPromise))
-      end.ousted.push_back({kUnknownHost, -kNever, stops_local});
+      end.ousted.push_back({protocol::kUnknownHost, -kNever, stops_local});
     end.awaits_since_local = news.awaits_repair ? std::min(since_local, now.local) : kNever;
     end.last_informed_local = news.awaits_repair ? std::min(end.last_informed_local, informed_local_) : kNever;
   }

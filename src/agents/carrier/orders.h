@@ -82,6 +82,7 @@ struct Service {
   bool is_served = false;   // it has installed its table, and a controller passes on what it sends
   std::uint64_t epoch = 0;  // of the grants that follow; each restore of a backup begins another
   std::uint32_t feature_version = 0;
+  bool follows_restore = false;  // this process's first epoch is new to its nodes too
   bool operator==(const Service&) const = default;
 };
 

@@ -4,6 +4,7 @@
 // this only once the cluster has reached kHostPactVersion.
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@
 namespace hollowmere::protocol {
 
 inline constexpr std::uint32_t kHostPactVersion = 5;
+// Stands for a host that an agent's plant lacks.
+inline constexpr NodeIndex kUnknownHost = std::numeric_limits<NodeIndex>::max();
 
 // One way from a node of this agent to another host of one of its devices.
 struct HostRoute {
@@ -66,6 +69,19 @@ struct HostWord {
   std::optional<Micros> promise_local;
   TAGS(from = 1, to = 2, boot = 3, began_us = 4, sent_local = 5, echo_boot = 6, echo_local = 7, news = 8,
        is_complete = 9, wants_answer = 10, promise_local = 11);
+};
+
+// A host that has no controller asks one, by way of a neighbour, whether it knows all hosts of some of its devices
+// (agent/host_checks.h). The answer is the question with only those devices that another node may serve too.
+struct HostCheck {
+  NodeIndex asker = 0;
+  NodeIndex neighbour = 0;
+  std::uint64_t epoch = 0;  // these two are of the asker's last table
+  Revision revision = 0;
+  std::vector<NodeIndex> hosts;
+  std::vector<NodeIndex> devices;
+  bool is_answer = false;
+  TAGS(asker = 1, neighbour = 2, epoch = 3, revision = 4, hosts = 5, devices = 6, is_answer = 7);
 };
 
 }  // namespace hollowmere::protocol

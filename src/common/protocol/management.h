@@ -116,7 +116,7 @@ struct Tallies {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed,
-                                  Checked, Vacated, Misses, Testimony>;
+                                  Checked, Vacated, Misses, Testimony, HostCheck>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {
@@ -143,8 +143,9 @@ struct Ack {
 struct Welcome {
   std::uint64_t number = 0;  // of the Subscribe
   Clock clock;
-  std::uint64_t cluster = 0;  // release 0.3.0 does not say
-  TAGS(number = 1, clock = 2, cluster = 30);
+  std::uint64_t cluster = 0;     // release 0.3.0 does not say
+  bool follows_restore = false;  // a backup has been restored, and one of the agent's nodes has had no table since
+  TAGS(number = 1, clock = 2, cluster = 30, follows_restore = 70);
 };
 
 // The agent's share of the plant. Sent again when that, or a neighbour's address, changes.
@@ -295,7 +296,8 @@ struct BeginDuty {
   TAGS(chain = 1, duty = 2, attached = 3);
 };
 
-// Periods that do not end by `until_us` were not due.
+// Periods that do not end by `until_us` were not due. If an attached chain ends while it has no duty, its sinks get one
+// whose `from_us` is 0.
 struct EndDuty {
   std::string chain;
   Revision generation = 0;
@@ -350,6 +352,6 @@ struct AskTallies {
 
 using ToAgent =
     std::variant<Rejected, Ack, Welcome, Slice, Table, Install, Update, Remove, BeginDuty, EndDuty, AskTallies,
-                 AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses, SetStints, Testimony>;
+                 AskConfirm, Contact, AskVacate, TablePart, Bookmark, AskMisses, SetStints, Testimony, HostCheck>;
 
 }  // namespace hollowmere::protocol

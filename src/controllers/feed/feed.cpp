@@ -63,6 +63,7 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
                           [&](protocol::Confirmed& report) { reports_.emplace_back(id, std::move(report)); },
                           [&](protocol::Checked& report) { reports_.emplace_back(id, std::move(report)); },
                           [&](protocol::Testimony& testimony) { testimonies_.take(id, std::move(testimony)); },
+                          [&](protocol::HostCheck& check) { answer(found->second, std::move(check)); },
                           [&](protocol::Vacated& answer) {
                             if (found->second.fed) vacating_.note(found->second.hosted, answer);
                           },
@@ -141,6 +142,18 @@ void Feed::keep(Session& session, protocol::Timings timings) const {
   session.timings = std::make_shared<const protocol::Timings>(std::move(timings));
 }
 
+// The asker may have had a later plant than this controller has.
+void Feed::answer(const Session& session, protocol::HostCheck check) {
+  if (!session.fed || (check.epoch == epoch_ && check.revision > revision_)) return;
+  const auto is_known = [&](NodeIndex host) { return std::ranges::count(check.hosts, host) > 0; };
+  std::erase_if(check.devices, [&](NodeIndex device) {
+    return device >= plant_->nodes().size() || !plant_->has_part(node_part(device)) ||
+           std::ranges::all_of(possible_hosts(*plant_, device), is_known);
+  });
+  check.is_answer = true;
+  if (!check.devices.empty()) tell(session, std::move(check));
+}
+
 std::vector<protocol::TimingsPtr> Feed::timings(const ledger::Tables& tables) const {
   std::vector<protocol::TimingsPtr> all;
   for (const auto& [id, session] : sessions_) {
@@ -189,6 +202,9 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   }
   if (yields(session, tables, now)) return;
   if (was_replaced(session, tables)) return reject(session.id, "another agent has served its nodes meanwhile", true);
+  session.follows_restore |=
+      feature_version_ >= protocol::kHostPactVersion &&
+      std::ranges::any_of(session.named, [&](NodeIndex node) { return tables.is_inherited(node); });
   log_.propose({ledger::Register{session.named, session.hello.address, session.key}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
@@ -234,6 +250,7 @@ bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) co
 }
 
 void Feed::work(ledger::Ledger& ledger, HostTime now, PlantTime plant_now) {
+  std::tie(epoch_, revision_) = std::tie(ledger.tables().epoch, ledger.tables().revision);
   if (std::exchange(feature_version_, ledger.tables().feature_version) != feature_version_) {
     for (auto next = sessions_.begin(); next != sessions_.end();) reject_if_old((next++)->second);
     for (const auto& [id, session] : sessions_) register_key(session, ledger.tables());
@@ -413,7 +430,10 @@ void Feed::order_tables(ledger::Ledger& ledger, HostTime now, PlantTime plant_no
     Session& session = sessions_.at(id);
     protocol::Subscribe& subscription = *session.subscription;
     const bool has_counted = std::exchange(subscription.had_table, true) && has_devices(session);
-    tell(session, protocol::Welcome{subscription.number, {std::nullopt, micros(plant_now)}, cluster_});
+    tell(session, protocol::Welcome{subscription.number,
+                                    {std::nullopt, micros(plant_now)},
+                                    cluster_,
+                                    std::exchange(session.follows_restore, false)});
     recipients.push_back({keep_place(session), session.hosted, std::exchange(subscription.bookmark, std::nullopt),
                           has_counted ? counts_.informed_until(session.hello.boot) : kNever});
     register_key(session, ledger.tables());

@@ -82,8 +82,9 @@ class Feed {
     std::vector<NodeIndex> named;   // those of the Hello that the plant has, ascending
     std::vector<NodeIndex> hosted;  // and their devices
     std::optional<protocol::Subscribe> subscription;
-    bool confirmed = false;  // this ledger has all that was committed before the subscription, and its address
-    bool fed = false;        // it has its table, and gets every change
+    bool confirmed = false;        // this ledger has all that was committed before the subscription, and its address
+    bool fed = false;              // it has its table, and gets every change
+    bool follows_restore = false;  // it has taken a node's address from a backup's, and has had no Welcome since
     std::optional<Place> place_for_slice;  // that has yet to be ordered
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
@@ -107,6 +108,7 @@ class Feed {
   void reject_if_old(const Session& session);
   void hear(Session& session, protocol::Heartbeat heartbeat);
   void keep(Session& session, protocol::Timings timings) const;
+  void answer(const Session& session, protocol::HostCheck check);
   void subscribe(Session& session, const protocol::Subscribe& subscription);
   // Null if it has closed or subscribed afresh.
   Session* find_subscriber(SessionId id, std::uint64_t number);
@@ -149,6 +151,8 @@ class Feed {
   PlantPtr plant_;
   std::uint64_t cluster_ = 0;
   std::uint32_t feature_version_ = 0;  // the cluster's
+  std::uint64_t epoch_ = 0;            // with these two, `plant_` is at least that ledger's
+  Revision revision_ = 0;
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node
   std::vector<bool> may_count_;   // by node: it is a device, or a host of one, so a sink may count its cycles there
