@@ -1,12 +1,17 @@
-# N1701, open: a routed port that was set down has no routes
+# N1701: a routed port that was set down had no routes
 
 **Found by** an independent tester, which is a model.
 
 **How it showed.** With `--pin routes`, the server behind it stayed `failed` until the script was run again.
 
-**Cause.** Linux drops the routes of an interface that is set down.
+**Cause.** Linux drops a route once all of its next hops have been set down, and the port's static neighbours with it.
 
-**Test.** Its script in `tests/known/finds/open.txt` is expected to fail.
+**Fix.** Each route has a second next hop, on an interface `hmidle` that has no carrier and so is never used. Linux then keeps the route, and revives the first hop with its port.
+A trunk needs no neighbour any more: without ARP a port sends to its own MAC address, which all switches share. A port to a host or a device finds it by ARP once its static entries have gone.
+
+**Test.** `test_n1701_*` in `tests/networks/test_switch_setup.py` failed before the fix.
+
+**Cost.** A routed switch needs a kernel with multipath routes and `veth`, as the usual distributions have.
 
 **Tried in vain.** Each way puts the routes on an interface above the port.
 
@@ -15,5 +20,3 @@
 | A bridge with one port | All switches share one MAC address, and a bridge drops what it is asked to send to its own. |
 | A macvlan in passthru mode | It kept the routes. But it takes every frame, so the port's own addresses would get no ARP answers (by reading). |
 | A plain macvlan | It kept the routes and the port's addresses. But its MTU follows the port's only downwards, so a mended MTU stayed small, and `test_mended_port` failed. |
-
-That is no better than the bug. A service that runs the script at each change of a link would do.

@@ -33,7 +33,9 @@ class SetUpNetworks(BedTest):
         return bed.management_address(machine).replace("198.19.0", "198.19.1")
 
     def check_pinning(self, pin):
-        bed = self.build(three_servers(), pin=pin)
+        self.check_ways(self.build(three_servers(), pin=pin))
+
+    def check_ways(self, bed):
         one, two = ({own["tree"]: own["ip"] for own in bed.ports[host, f"to-{host}"]["addresses"]}
                     for host in ("edge-1", "edge-2"))
         direct = min(bed.ports["sw-1", "r1"]["trees"])
@@ -54,6 +56,15 @@ class SetUpNetworks(BedTest):
 
     def test_static_routes_pin_the_ways(self):
         self.check_pinning("routes")
+
+    def test_n1701_a_routed_port_that_was_set_down_carries_its_ways_again(self):
+        bed = self.build(three_servers(), pin="routes")
+        for switch in bed.named("switch"):
+            for machine, link in bed.ports:
+                if machine == switch:
+                    bed.shell(switch, f"ip link set dev {link} down; ip link set dev {link} up")
+        bed.await_cables()
+        self.check_ways(bed)
 
     def check_ordinary_traffic(self, bed):
         for switch, host in itertools.product(bed.named("switch"), bed.named("host")):

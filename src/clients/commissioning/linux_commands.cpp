@@ -161,6 +161,7 @@ class Script {
     add("");
     if (method_.pinning == Pinning::routes) {
       add("echo 1 >/proc/sys/net/ipv4/ip_forward");
+      define_lasting_routes();
     } else {
       add("ip link show dev hollowmere >/dev/null 2>&1 || ip link add name hollowmere up type bridge{}",
           method_.pinning == Pinning::vlans ? " vlan_filtering 1" : "");
@@ -170,6 +171,23 @@ class Script {
       add_queues(port);
       method_.pinning == Pinning::routes ? write_routed_port(port) : write_bridged_port(port);
     }
+  }
+
+  void define_lasting_routes() {
+    add("");
+    add("# Usage: lasting_route DESTINATION NEXT_HOP...");
+    add("# Linux deletes a route once all of its next hops have been set down. So each has a second one, which is "
+        "never");
+    add("# used, since its interface has no carrier.");
+    add("ip link show dev hmidle >/dev/null 2>&1 || ip link add name hmidle type veth peer name hmidle-off");
+    add("echo 1 >/proc/sys/net/ipv4/conf/hmidle/ignore_routes_with_linkdown");
+    add("ip link set dev hmidle-off down");
+    add("ip link set dev hmidle up");
+    add("lasting_route() {{");
+    add("  destination=$1");
+    add("  shift");
+    add(R"(  ip route replace "$destination" nexthop "$@" nexthop dev hmidle)");
+    add("}}");
   }
 
   void write_trust() {
@@ -226,22 +244,23 @@ class Script {
   }
 
   void write_routed_port(const PortSetup& port) {
-    add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
+    // Without ARP a port sends to its own MAC address, which is the next switch's too. A static entry would be lost
+    // when the port is set down.
+    add("ip link set dev {} mtu {} arp {} up", port.name, packets_.mtu, plant_.is_passive(port.to) ? "off" : "on");
     // Setting an address, even the same one, would empty the port's table of neighbours.
     add("ip link show dev {0} | grep -q {1} || ip link set dev {0} address {1}", port.name, kRouterMac);
     if (plant_.is_passive(port.to)) {
-      add("ip neighbour replace {} lladdr {} dev {}", kNextHop, kRouterMac, port.name);
       for (const TreeAddress& entry : port.entries)
-        add("ip route replace {} via {} dev {} onlink", ip_text(entry.ip), kNextHop, port.name);
+        add("lasting_route {} via {} dev {} onlink", ip_text(entry.ip), kNextHop, port.name);
       for (const TreeAddress& subnet : port.subnets)
-        add("ip route replace {}/{} via {} dev {} onlink", ip_text(subnet.ip), subnet.prefix_bits, kNextHop, port.name);
+        add("lasting_route {}/{} via {} dev {} onlink", ip_text(subnet.ip), subnet.prefix_bits, kNextHop, port.name);
       return;
     }
     add("echo 1 >/proc/sys/net/ipv4/conf/{}/proxy_arp", port.name);
     add("echo 0 >/proc/sys/net/ipv4/neigh/{}/proxy_delay", port.name);
     for (const TreeAddress& entry : port.entries) {
       add("ip neighbour replace {} lladdr {} dev {}", ip_text(entry.ip), entry.mac, port.name);
-      add("ip route replace {} dev {}", ip_text(entry.ip), port.name);
+      add("lasting_route {} dev {}", ip_text(entry.ip), port.name);
     }
   }
 

@@ -72,7 +72,7 @@ class Bed(contextlib.ExitStack):
         if self.pin != "routes":
             for name in new:
                 self._join_ordinary_network(name)
-        self._await_cables()
+        self.await_cables()
 
     def named(self, role: str) -> list[str]:
         """The nodes that are a passive "switch", a "host" with an agent, or a hosted "device"."""
@@ -188,7 +188,8 @@ class Bed(contextlib.ExitStack):
         return [one, other]
 
     def _cards(self, machine: str) -> Any:
-        return json.loads(self.shell(machine, "ip -json link show type veth"))
+        cards = json.loads(self.shell(machine, "ip -json link show type veth"))
+        return [card for card in cards if not card["ifname"].startswith("hmidle")]  # a routed switch's own pair
 
     @contextlib.contextmanager
     def _returning(self) -> Iterator[None]:
@@ -222,7 +223,7 @@ class Bed(contextlib.ExitStack):
         if name not in self.named("device"):
             self.shell(name, f"ip address add {ORDINARY}.{self._number(name)}/24 dev {card}; ip link set dev {card} up")
 
-    def _await_cables(self) -> None:
+    def await_cables(self) -> None:
         """The kernel may take a second to notice that a cable is plugged in."""
         end = time.monotonic() + 30
         for name in self.namespaces:
