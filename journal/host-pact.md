@@ -26,7 +26,7 @@ The words bypass the simulated links, as they also take the management network. 
 
 - No controller that offers service lags by more than 300 ms.
 - The carrier does not stall between its look at the clock and its write to the program, and the program does not stall before it acts.
-- Each host hears of a further one. The plant is refused otherwise, and [a neighbour's word](bugs/n1870-further-host-beside-a-deaf-one.md) closes most of the gaps in that.
+- Each host hears of a further one. The plant is refused otherwise, and [a neighbour's answer](asking-the-neighbours.md) closes most of the gaps in that.
 - A host may miss both a handover and its cancel, while the other hears only the first and is then cut off from both. They can then overlap until that one's lease ends. The ledger would have to keep cancelled stints to end this.
 
 ## How it was checked

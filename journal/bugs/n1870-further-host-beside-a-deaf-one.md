@@ -12,5 +12,7 @@
 
 **Two gaps.** A cable can be pulled between that heartbeat and the new table. And a host that had failed can return with its grants to the plant's network, but not to the controllers. So a host now also reads the word of a neighbour that it does not know as a host. If that tells of one of its devices from a later ledger, it keeps the pact with that neighbour, and falls silent until a controller answers. `FurtherHost.N1870*` failed before that.
 
-**Left.** The former host must have the new one's key, which it has only if they were neighbours, and the new one has not restarted. One that returns by its cable can serve until the next word comes, for about 50 ms.
+**Hosts that were never neighbours,** or a new one that has restarted, lack each other's keys. So a host without a controller now [asks its own neighbours](../asking-the-neighbours.md). `DistantHost.N1870Silences*` fails without that.
+
+**Left.** A host that returns by its cable serves until the next answer comes, for about 50 ms, and `DistantHost.N1870AndOne*` is expected to fail. One that can read no agent that has a controller goes on, [as in N2052](n2052-later-host-misses-a-restore.md).
 To be sure, an only host would have to fall silent whenever it comes back from any stall or cut without a controller. That would stop the commonest small plant for a handover that hardly ever happens, and was not built.

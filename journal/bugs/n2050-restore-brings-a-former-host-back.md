@@ -10,6 +10,8 @@
 
 **Cost.** Such a chain starts 0.7 s later after a restore.
 
-**Test.** `FurtherHost.N2050*` failed before the fix.
+**An agent that starts with the restore** had no earlier epoch to compare with, and began at once. Its controller now tells it so, if it is the first of its node since the restore.
 
-**Left.** An agent that starts after the restore cannot tell that there was one. A device that has been cabled to another agent has no stints. And see [N2052](n2052-later-host-misses-a-restore.md).
+**Tests.** `FurtherHost.N2050*` and `DistantHost.N2050*` fail without their fixes.
+
+**Left.** That word is lost if the agent or its controller dies just between the registration and the first table. A device that has been cabled to another agent has no stints. And see [N2052](n2052-later-host-misses-a-restore.md).

@@ -6,8 +6,11 @@
 
 **Cause.** An only host has no lease, since no change of the plant replaces it unheard. A restore does, and the restored ledger does not know whom to tell.
 
-**Fix.** An agent that a restore makes a device's host tells all its neighbours of that for 10 s (`agent/restore_notices.h`). The later host reads it as it does [a further host's word](n1870-further-host-beside-a-deaf-one.md), and falls silent within [the restored one's wait](n2050-restore-brings-a-former-host-back.md).
+**Fix.** [A host without a controller asks its neighbours](../asking-the-neighbours.md) whether it knows all hosts of its devices, and falls silent for those that have another. That happens within [the restored host's wait](n2050-restore-brings-a-former-host-back.md).
 
-**Test.** `FurtherHost.N2052*` failed before the fix.
+**The first fix** had the restored host tell its own neighbours for 10 s. It missed a later host that was no neighbour of it, and a restored one whose agent had just started.
 
-**Left.** The two must be neighbours that hear each other in those 10 s, and the restored host must have been running before the restore. A lease for every only host would end that, but would stop its chains whenever the controllers are lost. `DistantHost.N2052*` is expected to fail.
+**Tests.** `FurtherHost.N2052*` and `DistantHost.N2052*`. With real processes and four servers, 88 of the cycles in the 10 s after a restore were doubled before, and none is now.
+
+**What no fix can reach.** The later host may hear no agent that has a controller, or only processes whose keys it lacks since they have started meanwhile. All that it can trust is then just as in a loss of the controllers, in which it must go on.
+The restored host cannot wait for it either, since the backup need not know that it exists. `DistantHost.N2052NorIfNoNeighbour*` is expected to fail.

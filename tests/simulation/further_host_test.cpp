@@ -38,7 +38,8 @@ class FurtherHost : public ::testing::Test {
     spec.stages[0].on = {further};
     ASSERT_FALSE(plant.put(spec).refusal);
   }
-  void replace_host_and_restore(bool is_cut_off) {
+  void replace_host_and_restore(
+      bool is_cut_off, const std::function<void()>& while_controllers_are_down = [] {}) {
     ledger::Tables backup = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
     ASSERT_FALSE(plant.retire("c").refusal);
     plant.run(2 * kSecond);
@@ -47,6 +48,7 @@ class FurtherHost : public ::testing::Test {
     ASSERT_EQ(plant.hears("c", 12 * kSecond).back(), "m");
     if (is_cut_off) plant.breakdowns.inflict(Kind::cut_management, further);
     for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    while_controllers_are_down();
     ledger::begin_epoch(backup, 2, 1'000'000);
     // The last listeners are the rules for changes, which go by what clients were told in the lost history.
     plant.record.on_applied.pop_back();
@@ -57,6 +59,28 @@ class FurtherHost : public ::testing::Test {
     plant.run(8 * kSecond);
     EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
   }
+  void restart(NodeIndex node) {
+    Agents::Host& host = plant.agents.host_of(node);
+    plant.agents.kill(host, true);
+    plant.agents.start(host);
+  }
+  // The only host fails, and its chain goes to a further one.
+  void replace_failed_host(Kind kind) {
+    plant.breakdowns.inflict(kind, edge_of(0));
+    plant.run(3 * kSecond);
+    ASSERT_FALSE(plant.ask(controller::Write{{with_further_host()}}).refusal);
+    move_to_further_host();
+    plant.run(3 * kSecond);
+    ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  }
+  // Returns when that was.
+  Micros bring_back_without_controllers() {
+    const Micros from = plant.world.now();
+    plant.breakdowns.heal();
+    plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+    plant.run(3 * kSecond);
+    return from;
+  }
   [[nodiscard]] bool is_served_once_and_last_by_former() const {
     const Programs::Log& log = plant.agents.programs.log_of("c");
     const auto cycle = [&](const Programs::Frame& frame) { return frame.instance_us / spec.period_us; };
@@ -65,15 +89,15 @@ class FurtherHost : public ::testing::Test {
              std::ranges::adjacent_find(*frames, std::greater_equal(), cycle) == frames->end();
     });
   }
-  void expect_one_host(Micros from) const {
+  [[nodiscard]] bool has_one_host(Micros from) const {
     const Programs::Log& log = plant.agents.programs.log_of("c");
-    for (const auto* frames : {&log.sent, &log.heard}) {
+    return std::ranges::all_of(std::array{&log.sent, &log.heard}, [&](const auto* frames) {
       std::set<NodeIndex> hosts;
       for (const Programs::Frame& frame : *frames) {
         if (frame.at >= from) hosts.insert(frame.agent);
       }
-      EXPECT_THAT(hosts, ::testing::SizeIs(1));
-    }
+      return hosts.size() == 1;
+    });
   }
 
   NodeIndex further;
@@ -88,17 +112,8 @@ class FurtherHost : public ::testing::Test {
 };
 
 TEST_F(FurtherHost, N1870SilencesAFailedOneThatReturnsWithoutTheControllers) {
-  plant.breakdowns.inflict(Kind::pause, edge_of(0));
-  plant.run(3 * kSecond);
-  ASSERT_FALSE(plant.ask(controller::Write{{with_further_host()}}).refusal);
-  move_to_further_host();
-  plant.run(3 * kSecond);
-  ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
-  const Micros from = plant.world.now();
-  plant.breakdowns.heal();
-  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
-  plant.run(3 * kSecond);
-  expect_one_host(from);
+  replace_failed_host(Kind::pause);
+  EXPECT_TRUE(has_one_host(bring_back_without_controllers()));
 }
 
 TEST_F(FurtherHost, N1870SilencesOneThatLosesTheControllersAtThatMoment) {
@@ -136,7 +151,51 @@ class DistantHost : public FurtherHost {
 
 TEST_F(DistantHost, N2052ThatDoesNotHearOfARestoreServesNoCycleTwice) {
   replace_host_and_restore(true);
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+TEST_F(DistantHost, N2052NorIfTheFormerOneStartsWithTheRestore) {
+  replace_host_and_restore(true, [this] { restart(edge_of(0)); });
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+TEST_F(DistantHost, N2050NorIfBothHearOfIt) {
+  replace_host_and_restore(false, [this] { restart(edge_of(0)); });
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+TEST_F(DistantHost, N2052NorIfNoNeighbourOfItHearsOfTheRestore) {
+  replace_host_and_restore(true, [this] {
+    for (Agents::Host& host : plant.agents.hosts()) {
+      if (host.node != edge_of(0)) plant.breakdowns.inflict(Kind::cut_management, host.node);
+    }
+  });
   expected_failure("N2052", is_served_once_and_last_by_former());
+}
+
+TEST_F(DistantHost, N1870SilencesAFailedOneThatReturnsWithoutTheControllers) {
+  replace_failed_host(Kind::pause);
+  EXPECT_TRUE(has_one_host(bring_back_without_controllers()));
+}
+
+// It has been running all the while, and nothing tells it that its cable is back.
+TEST_F(DistantHost, N1870AndOneThatReturnsByItsCableAtOnce) {
+  ASSERT_TRUE(plant.agents.inject(plant.agents.host_of(edge_of(0)), {agent::Fault::Kind::cut}));
+  replace_failed_host(Kind::deaf);
+  plant.run(kSecond / 4);
+  const Micros from = bring_back_without_controllers();
+  EXPECT_TRUE(has_one_host(from + 60 * kMillisecond));
+  expected_failure("N1870", has_one_host(from));
+}
+
+TEST_F(DistantHost, N1870AnOnlyOneGoesOnWithoutControllersWhileThePlantChangesElsewhere) {
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  Layout layout = plant.record.tables().plant->layout();
+  layout.nodes[edge_of(1)].labels.emplace_back("new");
+  const auto change = std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
+  ASSERT_FALSE(plant.ask(controller::Write{{change}}).refusal);
+  EXPECT_EQ(plant.hears("c", 2 * kSecond), Script::Words{"m"});
+  EXPECT_GT(plant.agents.programs.log_of("c").heard.back().at, plant.world.now() - spec.deadline_us);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "agent/device_watch.h"
 #include "agent/fold.h"
 #include "agent/hearsay.h"
+#include "agent/host_checks.h"
 #include "agent/host_post.h"
 #include "agent/last_stretch.h"
 #include "agent/link_monitor.h"
@@ -21,7 +22,6 @@
 #include "agent/program_watch.h"
 #include "agent/protection.h"
 #include "agent/report_relay.h"
-#include "agent/restore_notices.h"
 #include "agent/shut_out.h"
 #include "agent/stopwatch.h"
 #include "agent/ways.h"
@@ -108,6 +108,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_datagram(std::string_view from, std::string_view bytes, Micros waited_us) {
+    if (HostChecks::is_check(bytes)) return on_host_check(from, bytes);
     if (!HostPost::is_word(bytes)) return dataplane.on_datagram(from, bytes, now_, waited_us);
     if (auto word = host_post_.open(from, bytes)) dataplane.give(std::move(*word));
   }
@@ -201,7 +202,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
     host_post_.poll(now_.local, session.is_served());
-    restore_notices_.send(now_.local, dataplane.keep_alive_dscp(), output_.datagrams);
+    if (!follows_ledger() && dataplane.has_stints()) host_checks_.ask(now_.local, output_.datagrams);
     if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
       dataplane.close_ports(unused, now_);
       monitor.close_ports(unused, now_);
@@ -320,6 +321,20 @@ class Agent::Parts final : private dataplane::Listener {
 
   void on_relayed(const protocol::RelayedReport& report) override { relay_.receive(report, now_.plant); }
 
+  [[nodiscard]] bool follows_ledger() const { return session.is_served() && session.current(); }
+
+  void on_host_check(std::string_view from, std::string_view bytes) {
+    std::optional<protocol::HostCheck> check = host_checks_.open(from, bytes);
+    if (!check) return;
+    if (!check->is_answer) {
+      if (follows_ledger() && feature_version_ >= protocol::kHostPactVersion && host_checks_.may_pass_on(now_.local))
+        session.send(std::move(*check));
+    } else if (!follows_ledger() && slice_ && host_checks_.heed(*check, *slice_)) {
+      output_.remarks.emplace_back("A neighbour's controller says that some of the devices here have another host.");
+      configure();
+    }
+  }
+
   void follow(const GrantTable::Entry& entry) {
     facts.follow(entry, now_);
     probe.follow(entry, now_);
@@ -381,13 +396,12 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_service(bool is_served, std::uint64_t epoch) {
-    const carrier::Service service{is_served, epoch, feature_version_};
+    const carrier::Service service{is_served, epoch, feature_version_, now_.local < restore_is_news_until_};
     if (std::exchange(service_, service) != service) dataplane.give(service);
   }
 
   void renew_marking() {
-    carrier::MayMark order =
-        marking_.renew(monitor.silent_ways(now_), session.is_served() && session.current(), now_.local);
+    carrier::MayMark order = marking_.renew(monitor.silent_ways(now_), follows_ledger(), now_.local);
     order.until -= set_back_us_;
     for (carrier::MayMark::Way& way : order.ways) way.until -= set_back_us_;
     dataplane.give(std::move(order));
@@ -422,6 +436,7 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Welcome& welcome) {
     const bool is_first = !clock_.known();
     cluster_ = welcome.cluster;
+    if (welcome.follows_restore && !has_table_) restore_is_news_until_ = now_.local + micros(timers::kUnsettledFor);
     take(welcome.clock);
     if (is_first) clock_.note_not_before(welcome.clock, micros(session.chosen_at()));
   }
@@ -519,7 +534,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::ranges::for_each(table.stints, check_stints);
     tell_service(false, table.epoch);
     informed_ = {micros(session.chosen_at()) - set_back_us_, table.has_host_pact};
-    restore_notices_.follow(table, now_.local);
+    host_checks_.follow(table, *slice_);
     host_post_.set_routes(std::move(table.host_routes));
     if (dataplane.has_stints() || !table.stints.empty()) set_stints(table);
     table_local_ = now_.local;
@@ -591,7 +606,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(protocol::Testimony testimony) { dataplane.give(std::move(testimony)); }
 
-  void take(const protocol::HostCheck& /*for which it has not asked*/) {}
+  void take(const protocol::HostCheck& answer) { host_checks_.pass_back(answer, output_.datagrams); }
 
   void take(protocol::AskConfirm ask) { to_confirm_.push_back(std::move(ask)); }
 
@@ -636,8 +651,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::AskMisses& ask) {
     count_what_has_crossed();
-    const bool is_informed = session.is_served() && session.current();
-    const protocol::ToController answer = dataplane.misses(ask, now_, is_informed ? now_.plant : duties_known_us_);
+    const protocol::ToController answer = dataplane.misses(ask, now_, follows_ledger() ? now_.plant : duties_known_us_);
     // With a full memory, gathering and encoding take 3 ms together, and no keep-alive should wait for both.
     (*meanwhile_)();
     session.send_to(speaker_, answer);
@@ -649,7 +663,8 @@ class Agent::Parts final : private dataplane::Listener {
   ReportRelay relay_;
   ShutOut shut_out_;
   HostPost host_post_{ways};
-  RestoreNotices restore_notices_{ways};
+  HostChecks host_checks_{ways};
+  Micros restore_is_news_until_ = -kNever;  // to a carrier that starts with the first attached chain
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;
   Micros stall_waits_until_ = -kNever;

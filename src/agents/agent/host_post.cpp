@@ -18,8 +18,6 @@ const std::string& header_of_words() {
 
 bool HostPost::is_word(std::string_view datagram) { return datagram.starts_with(header_of_words()); }
 
-std::string HostPost::datagram_of(const protocol::HostWord& word) { return header_of_words() + encode(word); }
-
 void HostPost::set_routes(std::vector<protocol::HostRoute> routes) {
   routes_ = std::move(routes);
   follow_contacts();
@@ -55,7 +53,7 @@ void HostPost::send(const protocol::HostWord& word, std::uint8_t keep_alive_dscp
                     std::vector<dataplane::Datagram>& out) const {
   const auto address = addresses_.find(word.to);
   if (address == addresses_.end()) return;
-  const std::string bytes = datagram_of(word);
+  const std::string bytes = header_of_words() + encode(word);
   for (const protocol::HostRoute& route : routes_) {
     if (route.own == word.from && route.far == word.to)
       out.push_back({address->second, bytes, {0, route.own_ip, route.far_ip, keep_alive_dscp}, word.news.empty()});

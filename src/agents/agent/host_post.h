@@ -15,7 +15,6 @@ namespace hollowmere::agent {
 class HostPost {
  public:
   static bool is_word(std::string_view datagram);
-  static std::string datagram_of(const protocol::HostWord& word);
 
   explicit HostPost(const Ways& ways) : ways_(ways) {}
 
