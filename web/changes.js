@@ -36,6 +36,9 @@ function drawOutcome(change) {
   return (end || message) && html("p", { class: hasFailed(change) ? "bad" : "" }, `${[end, message].filter(Boolean).join(": ")}.`);
 }
 
+const drawHand = ({ state, decided }) => decided && note(state === "committed" ? "Committed by hand, by " : "Cancelled by ",
+  html("bdi", {}, decided.by), decided.message && [": ", html("bdi", {}, decided.message)]);
+
 const drawChange = (change) => html("div", { class: "change", "data-key": change.id },
   html("div", { class: "row" }, html("b", {}, `Change ${change.id}`), badge(change.state),
     html("span", { class: "note" }, change.at ? `for ${clock(change.at)}, set by ` : "by ", html("bdi", {}, change.made.by),
@@ -43,6 +46,7 @@ const drawChange = (change) => html("div", { class: "change", "data-key": change
   drawScope(change),
   change.changeover && drawProspect(change.changeover),
   drawOutcome(change),
+  drawHand(change),
   change.waiting ? note(`${change.waiting}.`) : change.unconfirmed.length > 0 &&
     html("p", { class: "bad" }, "Not confirmed by ", listed(change.unconfirmed.map((id) => link("node", id))), "."));
 

@@ -18,5 +18,7 @@ These were changed too, and have no test: a chain's panel names its change and t
 an upcoming grant shows no samples; a warning is printed once; a revoked chain's row says that it has come back; a long revision wraps at its commas.
 The reason that named a healthy camera is N1632.
 
-**Left.** A change that was committed by hand reads like one that passed its trial, and a cancel's `-m` is not shown. The change's record has neither.
-A dead model's gap is an estimate, and can be shown where the PLC had no miss.
+**A commit by hand** read like a passed trial, and a cancel's `-m` was not shown, since the change's record had neither. It now keeps who has decided it, from feature version 5 on. The API, `changes` and the page show that.
+`Changes.N1815…` and `test_n1815_*` in `test_page_outcomes.py` test it.
+
+A dead model's gap is an estimate until the sink has reported, and is marked as one.

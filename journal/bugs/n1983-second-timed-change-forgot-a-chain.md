@@ -10,4 +10,8 @@
 
 **Test.** The two `TwoShifts.N1983…` failed without the fix.
 
-**Cost.** The chain then switches at the second time too, to the spec that it has. It is not passed on if the two times are under a second apart, or if the first change was corrected after the chain had joined it.
+**Cost.** The chain then switches at the second time too, to the spec that it has. It is not passed on if the two times are under a second apart, and the second change then lists it under `left`.
+
+**After a correction** of either change the chain was still forgotten, since a new change has a new age. A change now [knows each kept spec](../kept-specs.md). The three further `N1983…` tests show it.
+
+**The simulation** let a chain enter any timed change that had noted it. It now demands an earlier one that has just been made or called off, and that asked for that spec or has replaced it.

@@ -8,4 +8,5 @@
 
 **Test.** `Rehearsed.N1987…` failed without the fix. The put that waits has no test, and the lost frame was not reproduced.
 
-**Not changed.** The answer to such a put lacks `next`, which the chain's next revision has. Answering with that one failed the simulation's check that a put gets the status of its own revision.
+**The answer** to such a put lacked `next`, which only the chain's next revision had. So an `If-Match` with the answer's revision was stale at once. The put is now answered with that next revision, as `Rehearsed.N1987TheAnswer…` shows.
+Both cannot be one revision, since a version is named by the revision that made it. The simulation takes the later status only if it is from the same command, and is the first with a timed change.

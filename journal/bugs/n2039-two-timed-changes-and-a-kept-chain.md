@@ -1,4 +1,4 @@
-# N2039, open: of two timed changes, one forgets a kept chain
+# N2039: of two timed changes, one forgets a kept chain
 
 **Found by** an independent tester, which is a model.
 
@@ -6,4 +6,9 @@
 
 **Cause.** `change_that_keeps` passes over a chain that has any timed change, and `pass_on_kept_chains` orders retires by id.
 
-No fix has been tried, and it has no marked test.
+**Fix.** A change now [knows each kept spec](../kept-specs.md). A put that such a change could not take back, since the chain is in another timed one, is refused. A chain that an earlier timed change alters joins the later one at the earlier's instant.
+Another tester, also a model, had shown that case in plain use: "back to A at 22:00" was forgotten once "B at 14:00" was set.
+
+**Test.** The four `N2039…` in `tests/changes/outcomes_test.cpp`. One shows that a revoked chain may still be put again.
+
+**Cost.** While two timed changes ask different things of a chain, it takes no put. Release 0.5.0 took it, and then did not keep the first change.

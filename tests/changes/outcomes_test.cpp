@@ -9,6 +9,8 @@ namespace {
 
 using ::testing::ElementsAre;
 
+constexpr Instant kLatest{2 * kLater.plant_us, 2 * kLater.wall_us};
+
 TEST_F(Changes, N1524AChainThatRehearsesItsTimedSpecStaysInThatChange) {
   const ChangeId timed = ask({put_of("a", "v1"), put_of("b", "v1")}, kLater);
   switch_on_stopped_lines();
@@ -119,7 +121,6 @@ class TwoShifts : public Rehearsed {
     EXPECT_EQ(model_of(*chain("a")), "v3");
   }
 
-  static constexpr Instant kLatest{2 * kLater.plant_us, 2 * kLater.wall_us};
   ChangeId second = 0;
 };
 
@@ -136,6 +137,155 @@ TEST_F(TwoShifts, N1983AndOneThatTheFirstWasToPutBack) {
   ledger.apply({Cancel{.change = timed}});
   obey(ledger, "a");
   expect_the_second_to_hold();
+}
+
+TEST_F(TwoShifts, N1983AlsoIfTheFirstIsCorrectedAfterTheChainHasJoinedIt) {
+  const ChangeId corrected = ask({put_of("a", "v3", kEdgeB), put_of("b", "v2")}, kLater);
+  ledger.apply({Cancel{.change = corrected}});
+  obey(ledger, "a");
+  expect_the_second_to_hold();
+}
+
+TEST_F(Rehearsed, N1983AlsoIfTheSecondIsCorrectedThen) {
+  ask({put_of("a", "v3", kEdgeB), put_of("c", "v1")}, kLatest);
+  ask({put_of("a", "v0")});
+  const ChangeId corrected = ask({put_of("c", "v2")}, kLatest);
+  ledger.apply({Cancel{.change = timed}});
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().change, corrected);
+}
+
+TEST_F(TwoShifts, N1983TheSecondNamesAChainThatALaterWishHasTakenFromIt) {
+  ask({put_of("a", "v1"), put_of("b", "v2")}, kLater);
+  switch_on_stopped_lines();
+  ledger.advance(kLater.plant_us);
+  for (const char* line : kLines) obey(ledger, line);
+  ledger.advance(kLatest.plant_us);
+  EXPECT_EQ(model_of(*chain("a")), "v1");
+  EXPECT_THAT(ledger.find_change(second)->left, ElementsAre("a"));
+}
+
+TEST_F(Rehearsed, N2039NoPutAltersAChainThatALaterChangeKeepsFromJoining) {
+  const ChangeId later = ask({put_of("a", "v1")}, kLatest);
+  const Outcome refused = ledger.apply(request({put_of("a", "v1")}));
+  ASSERT_TRUE(refused.refusal);
+  EXPECT_EQ((*refused.refusal)->reason, Reason::change_open);
+  ledger.apply({Cancel{.change = later}});
+  ask({put_of("a", "v1")});
+  EXPECT_EQ(chain("a")->next().change, timed);
+}
+
+TEST_F(Rehearsed, N2039ButItsSpecMayBeAskedForAgainAfterARevocation) {
+  ask({put_of("a", "v1")}, kLatest);
+  judge(kEdgeB, Condition::failed);
+  find_no_place("a");
+  ASSERT_EQ(chain("a")->state, State::revoked);
+  EXPECT_FALSE(ledger.apply(request({put_of("a", "v3")})).refusal);
+}
+
+TEST_F(Changes, N2039ARetireIsKeptByTheLaterTimeThoughThatWasSetFirst) {
+  ask({Retire{"a"}});
+  obey(ledger, "a");
+  pass(kSecond);
+  const ChangeId later = ask({Retire{"a"}}, kLatest);
+  const ChangeId sooner = ask({Retire{"a"}}, kLater);
+  ask({put_of("a", "v0")});
+  ledger.apply({Cancel{.change = sooner}});
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().change, later);
+}
+
+TEST_F(Changes, N2039AnEarlierChangeHandsTheChainToOneThatAsksForItsFormerSpec) {
+  const ChangeId back = ask({put_of("a", "v0")}, kLatest);
+  ask({put_of("a", "v1")}, kLater);
+  EXPECT_EQ(refusal_of(request({put_of("a", "v2")})), Reason::change_open);
+  switch_on_stopped_lines();
+  for (const auto& [at, model] : {std::pair(kLater, "v1"), std::pair(kLatest, "v0")}) {
+    ledger.advance(at.plant_us);
+    obey(ledger, "a");
+    pass(kSecond);
+    EXPECT_EQ(model_of(chain("a")->committed()), model);
+  }
+  EXPECT_EQ(state(back), ChangeState::committed);
+  EXPECT_THAT(ledger.find_change(back)->left, ElementsAre());
+}
+
+TEST_F(Rehearsed, N2100APutThatWaitsForRoomJoinsTheChangeToo) {
+  judge(kEdgeB, Condition::failed);
+  find_no_place("a");
+  const Put waiting{.spec = put_of("a", "v1").spec, .refusal = make_refusal(Reason::no_room, "full")};
+  Put put = with_spec(waiting, [](Spec& spec) { spec.readmit = true; });
+  put.may_wait = true;
+  ASSERT_FALSE(ledger.apply(request({put})).refusal);
+  ASSERT_TRUE(chain("a")->timed);
+  EXPECT_EQ(chain("a")->next().spec.value()->stages[0].program, "v3");
+}
+
+TEST_F(Rehearsed, N2101ACancelledChangeHandsItsSpecToNoneThatAskedForAnother) {
+  ask({Retire{"a"}});
+  for (const char* model : {"v1", "v2"}) {
+    if (chain("a")->state == State::running) ask({put_of("a", "v1")}, kLatest);
+    ask({put_of("a", model)});
+    obey(ledger, "a");
+    pass(kSecond);
+  }
+  ledger.apply({Cancel{kLatest.wall_us}});
+  EXPECT_FALSE(chain("a")->timed);
+}
+
+TEST_F(Changes, N2038ACorrectionSupersedesATimedChangeWithNoMembers) {
+  const ChangeId first = ask({put_of("a", "v0"), put_of("b", "v0")}, kLater);
+  const ChangeId corrected = ask({put_of("a", "v1"), put_of("b", "v0")}, kLater);
+  EXPECT_EQ(state(first), ChangeState::aborted);
+  ledger.apply({Cancel{.change = corrected}});
+  ask({put_of("b", "v2")});
+  EXPECT_FALSE(chain("b")->timed);
+}
+
+TEST_F(Changes, N2038SoDoesOneThatOnlyAddsAChainAsItIs) {
+  const ChangeId first = ask({put_of("a", "v0")}, kLater);
+  const ChangeId wider = ask({put_of("a", "v0"), put_of("b", "v0")}, kLater);
+  EXPECT_EQ(state(first), ChangeState::aborted);
+  EXPECT_EQ(ask({put_of("a", "v0")}, kLater), wider);
+  EXPECT_EQ(state(wider), ChangeState::armed);
+}
+
+TEST_F(Changes, N2038TheCorrectionKeepsTheChainsThatItDoesNotName) {
+  ask({put_of("a", "v0"), put_of("b", "v0")}, kLater);
+  const ChangeId corrected = ask({put_of("a", "v1")}, kLater);
+  ask({put_of("b", "v2")});
+  ASSERT_TRUE(chain("b")->timed);
+  EXPECT_EQ(chain("b")->next().change, corrected);
+}
+
+TEST_F(Changes, N2038ARequestForOtherChainsLeavesItAlone) {
+  const ChangeId first = ask({put_of("a", "v0")}, kLater);
+  ask({put_of("b", "v1")}, kLater);
+  EXPECT_EQ(state(first), ChangeState::armed);
+}
+
+TEST_F(Rehearsed, N1987TheAnswerToAPutSaysThatItWillBeTakenBack) {
+  const ChainPtr answer = ledger.apply(request({put_of("a", "v0")})).statuses.at(0);
+  ASSERT_TRUE(answer->timed);
+  EXPECT_EQ(answer->revision, chain("a")->revision);
+}
+
+TEST_F(Changes, N1815AChangeSaysWhetherAnOperatorHasEndedIt) {
+  const auto by_hand = [&](Command command) {
+    command.author = std::make_shared<const Author>(Author{"admin", "the line is off"});
+    EXPECT_FALSE(ledger.apply(command).refusal);
+  };
+  const ChangeId passed = ask({put_of("a", "v1")});
+  obey(ledger, "a");
+  const ChangeId committed = ask({put_of("b", "v1")});
+  switch_on_stopped_lines();
+  ASSERT_EQ(state(committed), ChangeState::trial);
+  by_hand({Commit{committed}});
+  const ChangeId cancelled = ask({put_of("a", "v2")}, kLater);
+  by_hand({Cancel{.change = cancelled}});
+  EXPECT_FALSE(ledger.find_change(passed)->decided);
+  for (const ChangeId id : {committed, cancelled})
+    EXPECT_EQ(ledger.find_change(id)->decided.value().author.value()->message, "the line is off");
 }
 
 TEST_F(Rehearsed, N1987APutIsRefusedIfItsWayBackCannotBeReadyInTime) {

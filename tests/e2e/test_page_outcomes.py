@@ -44,6 +44,17 @@ class Trials(test_page_truth.Page, test_changes.TwoLines):
         browser.wait_text(f"{entry} .badge", "aborted")
         self.assertIn("the new spec gave no good result: bad", browser.text(f"{entry} .bad"))
 
+    def test_n1815_an_operators_commit_and_cancel_say_who_and_why(self):
+        browser = self.open(self.cluster)
+        self.stop_line_two()
+        for command, program, words in ((["cancel", "--id"], "bad", "Cancelled by"),
+                                        (["commit"], "bad", "Committed by hand, by")):
+            change = self.send(put(line("two", program, "cam-2")))
+            self.await_change(change, "trial")
+            self.cluster.cli(*command, change, "-m", "the line is off")
+            browser.wait_text(f"#changes [data-key='{change}']", f"{words} admin: the line is off")
+        self.assertIn("committed by hand", self.cluster.cli("changes").stdout)
+
 
 class Graphs(test_page_truth.Page):
     def test_a_graph_is_not_running_again_until_its_sink_is_back(self):

@@ -24,6 +24,15 @@ bool is_in(const Chain& status, ChangeId change) {
          (status.timed && status.next().change == change);
 }
 
+// The spec that the chain's timed one takes the place of. An immediate change that is open then ends in either way.
+bool is_replaced(const Chain& status, const SpecPtr& spec) {
+  const Version& old = status.committed();
+  const Candidate* open = status.immediate();
+  if (open != nullptr && (is_same(spec, status.spec) || is_same(spec, open->previous.value_or(status.spec))))
+    return true;
+  return is_same(spec, old.state == State::retired ? nullptr : old.spec);
+}
+
 bool is_aborted(const ledger::Change& change) { return change.state >= ChangeState::aborting; }
 
 // Whether its new specs are the ones that statuses show.
@@ -113,7 +122,10 @@ void ChangeRules::accept(const ledger::Decide& request, const ledger::ChangePtr&
   for (const auto& [earlier_id, earlier] : changes_) {
     const auto is_asked = [&](const auto& wish) { return asked.contains(wish.first); };
     if (!request.at || earlier_id == change->id || is_aborted(*earlier.told) ||
-        !is_aborted(*record_.find_change(earlier_id)) || std::ranges::none_of(earlier.wishes, is_asked))
+        !is_aborted(*record_.find_change(earlier_id)))
+      continue;
+    if (earlier.wishes.empty() ? std::ranges::none_of(earlier.as_they_are, is_asked)
+                               : std::ranges::none_of(earlier.wishes, is_asked))
       continue;
     std::ranges::copy_if(earlier.as_they_are, std::inserter(own.as_they_are, own.as_they_are.end()),
                          std::not_fn(is_asked));
@@ -231,10 +243,20 @@ void ChangeRules::review(const std::string& id) {
   SpecPtr expected = account.committed;
   std::optional<SpecPtr> next;
   std::vector<SpecPtr> in_force{account.committed};
-  // A chain that has joined one timed change passes to the next that has asked for it as it was.
+  // A chain passes from a timed change that has just been made or called off to a later one that has asked for the
+  // same, or for the spec that the earlier one replaces.
+  const auto has_passed_to = [&](ChangeId timed_id, const SpecPtr& spec) {
+    const ChainPtr before =
+        status->timed && status->next().change == timed_id ? record_.status_at(id, revision_) : nullptr;
+    if (!before || !before->timed || before->next().at.wall_us > status->next().at.wall_us) return false;
+    const ledger::ChangePtr earlier = record_.find_change(before->next().change);
+    if (!earlier || earlier->state <= ChangeState::armed) return false;
+    const SpecPtr wish = before->next().spec.value_or(nullptr);
+    return is_same(wish, spec) || (wish && !is_aborted(*earlier) && is_replaced(*before, spec));
+  };
   for (auto& [timed_id, timed] : changes_) {
     const auto kept = timed.as_they_are.find(id);
-    if (kept != timed.as_they_are.end() && status->timed && status->next().change == timed_id)
+    if (kept != timed.as_they_are.end() && has_passed_to(timed_id, kept->second))
       timed.wishes.try_emplace(id, Wish{kept->second, world_.now(), false, kept->second});
   }
   for (const auto& [change_id, change] : changes_) {

@@ -169,8 +169,13 @@ void Clients::check_step(const Write& write, std::size_t step, const Chain& stat
   world_.require(record_.was_admitted(serial_of(*put->spec)), "{} was acknowledged, and is not in the history",
                  status.id());
   if (write.wait_running) return;  // its status may be a later one
-  world_.require(*status.spec == *put->spec && status.revision == status.spec_revision, "{} got another's answer",
-                 status.id());
+  // If the put has brought the chain into a timed change, it gets the status of the same command that first says so.
+  const auto has_just_joined = [&] {
+    return status.timed && status.spec_revision > record_.boundary_before(status.revision) &&
+           !record_.status_at(status.id(), status.revision - 1)->timed;
+  };
+  const bool is_its_own = status.revision == status.spec_revision || has_just_joined();
+  world_.require(*status.spec == *put->spec && is_its_own, "{} got another's answer", status.id());
   if (!put->if_match || decide.changeover) return;
   const ChainPtr before = record_.status_at(status.id(), record_.boundary_before(status.revision));
   const bool absent = !before || before->state == State::retired;

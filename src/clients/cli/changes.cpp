@@ -38,8 +38,11 @@ void print_change(const json::value& change) {
   add("Change", id);
   add("State", fmt::format("{}, since {}", text_of(change, "state"), local_time(field_of(change, "since"))));
   add("Made", fmt::format("{} by {}", local_time(field_of(made, "at")), author_text(made)));
+  if (const json::value& decided = field_of(change, "decided"); decided.is_object())
+    add(text_of(change, "state") == "committed" ? "Committed" : "Cancelled", "by " + author_text(decided));
   if (field_of(change, "at").is_string()) add("Set for", local_time_text(text_of(change, "at")));
   add("Chains", some_of(list_of(change, "chains"), 20));
+  add("Left it", some_of(list_of(change, "left"), 20));
   add("Untested", some_of(list_of(change, "untested"), 20));
   add("Unconfirmed", some_of(list_of(change, "unconfirmed"), 20));
   add("Waiting", text_of(change, "waiting"));

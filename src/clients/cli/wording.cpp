@@ -77,6 +77,9 @@ std::string note_on_change(const boost::json::value& change) {
   if (field_of(change, "at").is_string()) notes.push_back("set for " + local_time_text(text_of(change, "at")));
   if (field_of(change, "reason").is_string())
     notes.push_back(fmt::format("{}: {}", text_of(change, "reason"), text_of(change, "message")));
+  if (text_of(change, "state") == "committed" && field_of(change, "decided").is_object())
+    notes.emplace_back("committed by hand");
+  if (const auto& left = client::list_of(change, "left"); !left.empty()) notes.push_back("without " + some_of(left, 3));
   if (field_of(change, "waiting").is_string()) {
     notes.push_back(text_of(change, "waiting"));
   } else if (const auto& sources = client::list_of(change, "unconfirmed"); !sources.empty()) {

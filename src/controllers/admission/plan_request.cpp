@@ -204,7 +204,7 @@ void read_kept_chains(const ledger::Ledger& ledger, Request& request) {
   request.if_interrupted.clear();
   for (const ledger::Wish& wish : ledger::wishes_of(ledger, request.decide)) {
     RefusalPtr& mismatch = request.mismatches[request.if_interrupted.size()];
-    if (!mismatch) mismatch = ledger::too_late_to_join(ledger, request.decide, wish);
+    if (!mismatch) mismatch = ledger::why_it_cannot_join(ledger, request.decide, wish);
     const ledger::ChangePtr timed = ledger::change_to_join(ledger, request.decide, wish);
     request.if_interrupted.push_back(timed ? ledger::room_is_kept(wish.chain->id(), *timed) : nullptr);
   }

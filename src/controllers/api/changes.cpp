@@ -67,6 +67,7 @@ void add_change(Object& out, const Change& change, const Outstanding& outstandin
   if (change.interrupts) out.add("interrupts", true);
   if (change.is_open() && outstanding.waiting > 0) out.add("waiting", outstanding.account());
   format::write_stamp(out.key("made"), change.made);
+  if (change.decided) format::write_stamp(out.key("decided"), *change.decided);
   format::write_time(out.key("since"), change.changed_wall_us);
 }
 

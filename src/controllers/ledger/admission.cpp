@@ -234,8 +234,8 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
     if (RefusalPtr refusal = ends_its_states ? nullptr : harm_to_state(*this, decide.steps[index], at.has_value()))
       return Outcome{.refusal = refusal, .refused_step = index};
     if (RefusalPtr refusal = mismatch(decide.steps[index])) return Outcome{.refusal = refusal, .refused_step = index};
-    if (RefusalPtr refusal =
-            at ? ledger::untimely(tables_, decide, *at, wishes[index]) : too_late_to_join(*this, decide, wishes[index]))
+    if (RefusalPtr refusal = at ? ledger::untimely(tables_, decide, *at, wishes[index])
+                                : why_it_cannot_join(*this, decide, wishes[index]))
       return Outcome{.refusal = refusal, .refused_step = index};
   }
   if (first_conflict(decide, wishes) != nullptr) return conflict_of(decide);
@@ -308,9 +308,8 @@ Outcome Ledger::run(const Decide& decide) {
     if (!outcome->again && first_refused(decide) != nullptr) end_nominations_of(decide);
     if (wishes.size() != 1 || !can_wait(wishes[0], *outcome)) return std::move(*outcome);
     const ChangePtr timed = change_to_join(*this, decide, wishes[0]);
-    const ChainPtr waiting = begin_waiting(*wishes[0].put, wishes[0].chain);
-    // Only a retire needs no room, so only that can be set for a chain that has found none.
-    if (timed && wishes[0].chain->state == State::retired) join(*timed, wishes[0].chain->committed());
+    ChainPtr waiting = begin_waiting(*wishes[0].put, wishes[0].chain);
+    if (timed) waiting = join(*timed, wishes[0].chain->committed());
     return {.statuses = {waiting}};
   }
   if (!decide.moves.empty()) return decide.steps.empty() ? move_each(decide) : nominate(decide, same);

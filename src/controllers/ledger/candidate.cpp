@@ -270,12 +270,6 @@ std::vector<GrantPtr> place_in_use(const Version& version) {
   return grants;
 }
 
-bool keeps(const Change& timed, const Chain& chain) {
-  if (!std::ranges::binary_search(timed.as_they_are, chain.id())) return false;
-  const Version& committed = chain.committed();
-  return committed.state == State::retired ? chain.last_change <= timed.id : committed.spec_revision < timed.id;
-}
-
 void follow(const Tables& tables, Draft& chain, const Change& change) {
   std::optional<Candidate>& candidate = *place_in(chain, change.id);
   std::tie(candidate->state, candidate->at) = std::tie(change.state, change.at);

@@ -47,9 +47,6 @@ std::optional<Event> setback_of(const Tables& tables, const Draft& chain);
 // Why a change fails, if a new spec of that chain has no good result for that cause.
 RefusalPtr no_result(const std::string& id, std::string_view cause);
 
-// Whether the timed change asks for the chain as it was when that was set, and the chain is still so.
-bool keeps(const Change& timed, const Chain& chain);
-
 // The version's best grant and the twins of that. Empty if it has no place.
 std::vector<GrantPtr> place_in_use(const Version& version);
 

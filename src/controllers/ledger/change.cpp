@@ -7,7 +7,10 @@ namespace {
 
 Change entering(Change change, ChangeState state) {
   change.state = state;
-  if (state > ChangeState::armed) change.as_they_are.clear();
+  if (state > ChangeState::armed) {
+    change.as_they_are.clear();
+    change.kept_specs.clear();
+  }
   if (state == ChangeState::committed) change.reason.reset();
   return change;
 }

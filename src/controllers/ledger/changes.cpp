@@ -5,6 +5,7 @@
 
 #include "ledger/candidate.h"
 #include "ledger/checks.h"
+#include "ledger/kept_chains.h"
 #include "ledger/ledger.h"
 #include "model/graph.h"
 
@@ -61,14 +62,13 @@ ChangePtr Ledger::find_change(ChangeId id) const {
 }
 
 ChangePtr Ledger::change_that_keeps(const Chain& chain) const {
-  if (chain.timed) return nullptr;
   // The devices of a revoked spec can be taken out of the plant, and then no client could ask for it either.
   const auto is_gone = [&](NodeIndex end) { return !plant().has_part(node_part(end)); };
   if (chain.committed().state == State::revoked && std::ranges::any_of(ends_of(*chain.committed().spec), is_gone))
     return nullptr;
   for (const auto& [wall_us, id] : change_store_.keeping()) {
     ChangePtr change = change_store_.find_open(tables_, id);
-    if (keeps(*change, chain)) return change;
+    if (keeps(*change, chain) && !is_served_by_its_own(*change, chain)) return change;
   }
   return nullptr;
 }
@@ -84,6 +84,9 @@ ChangePtr Ledger::take_step(const Change& change, Event event) {
   std::optional<Change> next = step(change, event);
   if (!next) return nullptr;
   if (next->state != change.state) next->changed_wall_us = stamp_.wall_us;
+  const bool is_by_hand =
+      event.kind == Event::commit || (event.kind == Event::cancel && event.why->reason == Reason::cancelled);
+  if (is_by_hand && tables_.feature_version >= kChangesKeepEvidence) next->decided = stamp_;
   if (next->state >= ChangeState::committed && change.id != being_made_) {
     // No abort takes back what an interrupting change has put in place of the old specs, so those chains leave it.
     const bool keeps_specs = change.interrupts && change.state < ChangeState::committed &&
@@ -128,13 +131,16 @@ bool Ledger::drive(ChangeId id, Event event) {
     });
   }
   const Stamp stamp = stamp_;
-  if (event.kind == Event::time && before->at && before->state == ChangeState::armed) {
+  const bool is_instant = event.kind == Event::time && before->at && before->state == ChangeState::armed;
+  if (is_instant) {
     for_each_member([&](const ChainPtr& chain) { overtake(chain, id); });
     stamp_ = stamp_of_switch(*before);
   }
   std::vector<ChainPtr> members;
-  if (!before->as_they_are.empty()) for_each_member([&](const ChainPtr& chain) { members.push_back(chain); });
-  const ChangePtr change = take_step(*before, std::move(event));
+  if (before->at && before->state <= ChangeState::armed && !change_store_.keeping().empty())
+    for_each_member([&](const ChainPtr& chain) { members.push_back(chain); });
+  const ChangePtr change = is_instant ? take_step(with_overruled_chains(*this, *before), std::move(event))
+                                      : take_step(*before, std::move(event));
   const bool has_moved_on = change && change->state != before->state;
   if (has_moved_on) for_each_member([&](const ChainPtr& chain) { publish_following(chain, *change); });
   if (has_moved_on && change->state == ChangeState::aborting) await_former_chains(*change);

@@ -4,8 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 #include <algorithm>
+#include <map>
 
-#include "base/sorted.h"
 #include "ledger/candidate.h"
 #include "ledger/duty.h"
 #include "ledger/kept_chains.h"
@@ -44,8 +44,9 @@ class Ledger::Decision {
     const bool only_keeps =
         change_.chains.empty() && !change_.as_they_are.empty() && std::ranges::none_of(wishes_, &Wish::candidate);
     if (const ChangeId id = only_keeps ? keep_as_they_are(outcome) : finish_change(); id != 0) outcome.changes = {id};
-    for (const Wish& wish : wishes_) {
-      if (const ChangePtr timed = change_to_join(ledger_, decide_, wish)) ledger_.join(*timed, wish.chain->committed());
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      if (const ChangePtr timed = change_to_join(ledger_, decide_, wishes_[index]))
+        outcome.statuses[index] = ledger_.join(*timed, wishes_[index].chain->committed());
     }
     ledger_.being_made_ = 0;
     return outcome;
@@ -101,21 +102,43 @@ class Ledger::Decision {
     return wish.chain->committed().state == State::retired && wish.chain->immediate() == nullptr;
   }
 
-  // A request supersedes a timed change by naming its members. The chains that it only keeps show in no status, so no
-  // client can be asked to name them too.
-  void inherit_chains_as_they_are() {
-    absl::flat_hash_set<ChangeId> superseded;
-    absl::flat_hash_set<std::string_view> named;
-    for (std::size_t index = 0; index < wishes_.size(); ++index) {
-      named.insert(id_of(decide_.steps[index]));
-      if (wishes_[index].supersedes) superseded.insert(wishes_[index].candidate->change);
+  // A timed change with no member is superseded by naming one of the chains that it has noted. A request that puts all
+  // members of another back is meant as a cancel of that alone.
+  [[nodiscard]] std::vector<ChangePtr> superseded_without_members() const {
+    const auto becomes_a_member = [&](const Wish& wish) { return takes_part(wish) && !is_as_asked(wish); };
+    if (std::ranges::any_of(wishes_, &Wish::candidate) && std::ranges::none_of(wishes_, becomes_a_member)) return {};
+    std::vector<ChangePtr> changes = ledger_.changes_set_for(change_.at->wall_us);
+    std::erase_if(changes, [&](const ChangePtr& old) {
+      const auto is_noted = [&](const Step& step) { return std::ranges::binary_search(old->as_they_are, id_of(step)); };
+      return ledger_.chains_left_in(old->id) > 0 || std::ranges::none_of(decide_.steps, is_noted);
+    });
+    return changes;
+  }
+
+  void find_superseded_changes() {
+    absl::flat_hash_set<ChangeId> known;
+    if (decide_.at) superseded_ = superseded_without_members();
+    for (const Wish& wish : wishes_) {
+      if (!wish.supersedes || !known.insert(wish.candidate->change).second) continue;
+      if (ChangePtr old = ledger_.find_change(wish.candidate->change)) superseded_.push_back(std::move(old));
     }
-    for (const ChangeId id : superseded) {
-      const ChangePtr old = ledger_.find_change(id);
-      for (const std::string& name : old ? old->as_they_are : std::span<const std::string>()) {
-        const ChainPtr chain = named.contains(name) ? nullptr : ledger_.find(name);
-        if (chain && !chain->timed && keeps(*old, *chain)) change_.as_they_are.push_back(name);
-      }
+  }
+
+  // The chains that a superseded change has only noted show in no status, so no client can be asked to name them too.
+  void note_chains_as_they_are() {
+    std::map<std::string_view, std::uint64_t> notes;
+    for (const ChangePtr& old : superseded_) {
+      for (std::size_t index = 0; index < old->kept_specs.size(); ++index)
+        notes.emplace(old->as_they_are[index], old->kept_specs[index]);
+    }
+    for (std::size_t index = 0; index < wishes_.size(); ++index) {
+      const std::string& id = id_of(decide_.steps[index]);
+      notes.erase(id);
+      if (is_as_asked(wishes_[index])) notes.emplace(id, digest_of(wishes_[index].chain->committed()));
+    }
+    for (const auto& [id, digest] : notes) {
+      change_.as_they_are.emplace_back(id);
+      change_.kept_specs.push_back(digest);
     }
   }
 
@@ -126,16 +149,14 @@ class Ledger::Decision {
     if (decide_.at) change_.at = ledger_.instant_of(decide_);
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       const Wish& wish = wishes_[index];
-      if (decide_.at && tables_.feature_version >= kChangesKeepEvidence && is_as_asked(wish))
-        change_.as_they_are.push_back(id_of(decide_.steps[index]));
       if (!takes_part(wish) || !wish.is_last_word()) continue;
       change_.chains.push_back(id_of(decide_.steps[index]));
       change_.has_programs |= (wish.put != nullptr ? wish.put->spec : wish.chain->spec)->attached;
       change_.interrupts |= is_interrupted(wish) || (can_fail && supersedes_an_interruption(wish));
       has_later_retire_ |= retires_later(wish);
     }
-    if (decide_.at) inherit_chains_as_they_are();
-    sort_and_drop_repeats(change_.as_they_are);
+    find_superseded_changes();
+    if (decide_.at && tables_.feature_version >= kChangesKeepEvidence) note_chains_as_they_are();
     const auto is_move = [&](const Wish& wish) {
       return wish.put != nullptr && takes_part(wish) && (goes_beside(wish) || wish.is_carried_over());
     };
@@ -147,13 +168,9 @@ class Ledger::Decision {
 
   // Their chains leave them as they take their part in this one.
   void abort_superseded_changes() {
-    for (const Wish& wish : wishes_) {
-      if (!wish.supersedes) continue;
-      const ChangePtr old = ledger_.find_change(wish.candidate->change);
-      if (!old || old->state == ChangeState::aborting) continue;
-      const std::string why = fmt::format("change {} has taken its place", change_.id);
+    const std::string why = superseded_.empty() ? "" : fmt::format("change {} has taken its place", change_.id);
+    for (const ChangePtr& old : superseded_)
       ledger_.take_step(*old, {.kind = Event::cancel, .why = make_refusal(Reason::superseded, why)});
-    }
   }
 
   // The chain's last change, if that has given it its present spec or has retired it. Otherwise 0.
@@ -166,12 +183,13 @@ class Ledger::Decision {
   // noted in a change that has no member yet, unless one has them all already.
   ChangeId keep_as_they_are(Outcome& outcome) {
     for (const ChangePtr& known : ledger_.changes_set_for(change_.at->wall_us)) {
-      const auto is_kept = [&](const std::string& id) { return keeps(*known, *ledger_.find(id)); };
-      if (std::ranges::all_of(change_.as_they_are, is_kept)) return known->id;
+      const auto is_kept = [&](const Wish& wish) { return !wish.chain || keeps(*known, *wish.chain); };
+      if (std::ranges::all_of(wishes_, is_kept)) return known->id;
     }
     // A change is named by a revision, so one status is issued again.
     open_change();
-    const ChainPtr chain = ledger_.find(change_.as_they_are.front());
+    abort_superseded_changes();
+    const ChainPtr chain = std::ranges::find_if(wishes_, [](const Wish& wish) { return wish.chain != nullptr; })->chain;
     const ChainPtr reissued = ledger_.store_status(chain, *chain, Telling::nothing);
     for (ChainPtr& status : outcome.statuses) status = status->id() == chain->id() ? reissued : status;
     return change_.id;
@@ -386,6 +404,7 @@ class Ledger::Decision {
   const Wishes& wishes_;
   const Grants& in_the_way_;
   Change change_;
+  std::vector<ChangePtr> superseded_;
   bool is_open_ = false;  // otherwise it is committed at once
   bool has_later_retire_ = false;
 };

@@ -3,17 +3,75 @@
 #include <fmt/core.h>
 #include <algorithm>
 
+#include "base/codec.h"
 #include "ledger/candidate.h"
 #include "ledger/ledger.h"
+#include "ledger/state_rules.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+constexpr std::uint64_t kNoSpec = 0;
+
+bool asks_for(const Change& timed, const Version& version) {
+  const auto noted = std::ranges::lower_bound(timed.as_they_are, version.id());
+  const auto index = static_cast<std::size_t>(noted - timed.as_they_are.begin());
+  return index < timed.kept_specs.size() && *noted == version.id() && timed.kept_specs[index] == digest_of(version);
+}
+
+Version timed_wish_of(const Chain& chain) {
+  return (*chain.versions)->timed->version.value_or(Version{.spec = chain.spec, .state = State::retired});
+}
+
+// Whether a client could set that version for a time, as far as the chain's states go.
+bool can_go_back(const Ledger& ledger, const Version& former) {
+  return former.state == State::retired ||
+         !harm_to_state(ledger, Put{.spec = former.spec, .grants = place_in_use(former)}, true);
+}
+
+}  // namespace
+
+std::uint64_t digest_of(const Version& version) {
+  if (version.state == State::retired) return kNoSpec;
+  // Equal specs may differ in which defaults their clients have spelled out.
+  Spec spec = *version.spec;
+  spec.written = {};
+  for (Stage& stage : spec.stages) stage.written = {};
+  return key_of_name(encode(spec));
+}
+
+bool keeps(const Change& timed, const Chain& chain) { return asks_for(timed, chain.committed()); }
+
+bool is_served_by_its_own(const Change& timed, const Chain& chain) {
+  if (!chain.timed) return false;
+  const Micros own_us = chain.next().at.wall_us;
+  // A retire holds.
+  return own_us == timed.at->wall_us ||
+         (own_us < timed.at->wall_us && (!chain.next().spec || asks_for(timed, timed_wish_of(chain))));
+}
+
+Change with_overruled_chains(const Ledger& ledger, Change timed) {
+  const absl::flat_hash_set<std::string> named(timed.chains.begin(), timed.chains.end());
+  for (std::size_t index = 0; index < timed.kept_specs.size(); ++index) {
+    const std::string& id = timed.as_they_are[index];
+    const ChainPtr chain = ledger.find(id);
+    if (!chain || is_in(*chain, timed.id)) continue;
+    const bool switches_too = chain->timed && chain->next().at.wall_us == timed.at->wall_us;
+    if (keeps(timed, *chain) && !switches_too) continue;
+    if (!named.contains(id)) timed.chains.push_back(id);
+    std::erase(timed.done_at_once, id);
+  }
+  return timed;
+}
 
 // A request that retires the chain and puts it again ends its timed change, and so joins none.
 ChangePtr change_to_join(const Ledger& ledger, const Decide& decide, const Wish& wish) {
   if (decide.at || wish.put == nullptr || !wish.chain || needs_no_plan(decide, wish) ||
       (wish.is_paired && !wish.put->interrupt))
     return nullptr;
-  return ledger.change_that_keeps(*wish.chain);
+  const Version& committed = wish.chain->committed();
+  const bool alters_it = committed.state == State::retired || *committed.spec != *wish.put->spec;
+  return alters_it ? ledger.change_that_keeps(*wish.chain) : nullptr;
 }
 
 RefusalPtr room_is_kept(const std::string& id, const Change& timed) {
@@ -27,8 +85,15 @@ bool has_time_to_join(const Tables& tables, const Change& timed, const Chain& ch
   return tables.time_us + notice_for(chain) <= timed.at->plant_us;
 }
 
-RefusalPtr too_late_to_join(const Ledger& ledger, const Decide& decide, const Wish& wish) {
+RefusalPtr why_it_cannot_join(const Ledger& ledger, const Decide& decide, const Wish& wish) {
   const ChangePtr timed = change_to_join(ledger, decide, wish);
+  if (timed && wish.chain->timed) {
+    return make_refusal(Reason::change_open,
+                        fmt::format("change {0} asks for chain {1} as it is, and could not put that back while the "
+                                    "chain is in change {2}; send this again after the time of change {0}, or cancel "
+                                    "one of the two",
+                                    timed->id, wish.chain->id(), wish.chain->next().change));
+  }
   if (!timed || has_time_to_join(ledger.tables(), *timed, *wish.chain)) return nullptr;
   return make_refusal(Reason::change_open,
                       fmt::format("change {} asks for chain {} as it is, and its time is too near to put that back; "
@@ -73,23 +138,27 @@ ChainPtr Ledger::join(const Change& timed, const Version& former) {
   return publish(before, std::move(chain));
 }
 
-// A chain is in one timed change at most, though several may ask for it as it was. `timed` has just been made or
-// called off, and this is how it and its members were before. Those that had joined it now join the next.
+// A chain is in one timed change at most, though several may ask for it. `timed` has just been made or called off, and
+// this is how its members were before. Each now joins the next that has noted it with the same wish, or with the spec
+// that `timed` has just replaced.
 void Ledger::pass_on_kept_chains(const Change& timed, std::span<const ChainPtr> members) {
   for (const ChainPtr& member : members) {
     const ChainPtr chain = find(member->id());
-    if (!std::ranges::binary_search(timed.as_they_are, member->id()) || !chain || chain->timed) continue;
-    const std::optional<Version>& asked = (*member->versions)->timed->version;
-    const auto notes_it = [&](const auto& entry) {
-      const ChangePtr next = change_store_.find_open(tables_, entry.second);
-      // It must have asked for the same, so it was set while the chain was still as both found it.
-      return (asked ? next->id < asked->generation : next->id > timed.id) && has_time_to_join(tables_, *next, *chain) &&
-             std::ranges::binary_search(next->as_they_are, member->id());
-    };
-    const auto next = std::ranges::find_if(change_store_.keeping(), notes_it);
-    if (next == change_store_.keeping().end()) continue;
-    const ChangePtr later = change_store_.find_open(tables_, next->second);
-    join(*later, asked.value_or(Version{.spec = member->spec, .state = State::retired}));
+    if (!chain || chain->timed) continue;
+    const Version asked = timed_wish_of(*member);
+    const Version& former = member->committed();
+    const bool has_replaced_it = asked.state != State::retired &&
+                                 (is_in(*chain, timed.id) || digest_of(chain->committed()) != digest_of(former));
+    const auto& keeping = change_store_.keeping();
+    for (auto next = keeping.upper_bound({timed.at->wall_us, UINT64_MAX}); next != keeping.end(); ++next) {
+      const ChangePtr later = change_store_.find_open(tables_, next->second);
+      const bool asks_the_same = asks_for(*later, asked);
+      if (!has_time_to_join(tables_, *later, *chain) ||
+          !(asks_the_same || (has_replaced_it && asks_for(*later, former) && can_go_back(*this, former))))
+        continue;
+      if (chain->immediate() != nullptr || !keeps(*later, *chain)) join(*later, asks_the_same ? asked : former);
+      break;
+    }
   }
 }
 

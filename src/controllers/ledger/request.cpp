@@ -5,6 +5,7 @@
 
 #include "ledger/candidate.h"
 #include "ledger/checks.h"
+#include "ledger/kept_chains.h"
 #include "ledger/ledger.h"
 
 namespace hollowmere::ledger {
