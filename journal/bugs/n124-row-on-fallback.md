@@ -9,8 +9,8 @@ stays on its fallback until the new grant's programs have loaded.
 
 **Fix.** The chain's start-up time is added to those two seconds, in `api/outages.cpp`. The page itself was right.
 
-**Test.** `Joined.AChainLeavesItsFallbackInTheSameOutageThoughItsProgramLoadsForLong` in `api_test`.
+**Test.** `OnItsFallback.AChainLeavesItInTheSameOutage…` in `api_test`.
 
 **Wrong guess.** I took this for the cause of [K71](k71-page-test.md), whose chains load nothing.
 
-**What is left.** A move that is later still, as when no controller has a majority for seconds, is an entry of its own in `history`, and the row does not show it.
+**A move that is later still,** as when there is no room for a minute, was missing from the row too. It now ends the row whenever it comes, and keeps its own entry in `history`, with its own time. `OnItsFallback.N124…` shows it.

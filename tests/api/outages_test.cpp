@@ -196,25 +196,40 @@ TEST_F(Joined, AStandbyLeavesNoGapButOnlyASinkThatCountsCanSaySo) {
   EXPECT_EQ(outage.gap_us, 0);
 }
 
-TEST_F(Joined, AChainLeavesItsFallbackInTheSameOutageThoughItsProgramLoadsForLong) {
-  Spec spec = chain_spec("c", 3'000);
-  spec.protection = Protection::edge;
-  spec.stages[0].startup_us = 3 * kSecond;
-  const auto bound = [&](Grant grant) {
-    bind_to_chain(grant, spec);
-    return std::make_shared<const Grant>(std::move(grant));
-  };
-  Grant fallback = *grant_on(kEdgeB, 3);
-  for (Hop& hop : std::span(fallback.hops).subspan(1)) hop.runs.front().first += 6;
-  fallback.covers = {node_part(kEdgeA), link_part(link_to(kEdgeA))};
-  std::ranges::sort(fallback.covers);
-  fallback.kept_at = 1;
-  apply(request(ledger::Put{.spec = share(spec), .grants = {bound(*grant_on(kEdgeA, 3)), bound(fallback)}}));
+class OnItsFallback : public Joined {
+ protected:
+  void SetUp() override {
+    Spec spec = chain_spec("c", 3'000);
+    spec.protection = Protection::edge;
+    spec.stages[0].startup_us = 3 * kSecond;
+    const auto bound = [&](Grant grant) {
+      bind_to_chain(grant, spec);
+      return std::make_shared<const Grant>(std::move(grant));
+    };
+    Grant fallback = *grant_on(kEdgeB, 3);
+    for (Hop& hop : std::span(fallback.hops).subspan(1)) hop.runs.front().first += 6;
+    fallback.covers = {node_part(kEdgeA), link_part(link_to(kEdgeA))};
+    std::ranges::sort(fallback.covers);
+    fallback.kept_at = 1;
+    apply(request(ledger::Put{.spec = share(spec), .grants = {bound(*grant_on(kEdgeA, 3)), bound(fallback)}}));
+    start("c");
+    at(kSecond);
+    judge(kEdgeA, Condition::down, kSecond);
+    repair("c", {.grants = {bound(*grant_on(kEdgeC, 3))}});
+    EXPECT_EQ(outages().at(0).went_to, std::vector{kEdgeB});
+  }
+};
+
+TEST_F(OnItsFallback, N124AMuchLaterMoveIsToldByItselfAndInItsOutage) {
+  at(60 * kSecond);
   start("c");
-  at(kSecond);
-  judge(kEdgeA, Condition::down, kSecond);
-  repair("c", {.grants = {bound(*grant_on(kEdgeC, 3))}});
-  EXPECT_EQ(outages().at(0).went_to, std::vector{kEdgeB});
+  ASSERT_EQ(outages().size(), 2U);
+  EXPECT_EQ(outages()[0].via, std::vector{kEdgeB});
+  EXPECT_EQ(outages()[0].went_to, std::vector{kEdgeC});
+  EXPECT_EQ(outages()[1].from_us, 60 * kSecond);
+}
+
+TEST_F(OnItsFallback, AChainLeavesItInTheSameOutageThoughItsProgramLoadsForLong) {
   at(4 * kSecond);
   start("c");
   ASSERT_EQ(outages().size(), 1U);

@@ -50,11 +50,14 @@ bool is_same_failure(const Outage& last, const HistoryEntry& entry, const Plant&
          (last.cause == entry.parts.front() || is_end_of(entry.parts.front(), *last.cause, plant));
 }
 
-// It stays on the fallback until the programs of its new grant have loaded.
 bool leaves_fallback(const Outage& last, const HistoryEntry& entry) {
   return entry.kind == HistoryEntry::moved && entry.parts.empty() && entry.purpose == Purpose::none &&
-         last.on_fallback && !last.via && entry.was_on == last.went_to &&
-         entry.plant_us - last.to_us < micros(timers::kPromise) + startup_of(*last.spec);
+         last.on_fallback && !last.via && entry.was_on == last.went_to;
+}
+
+// It stays on the fallback until the programs of its new grant have loaded.
+bool is_part_of_repair(const Outage& last, const HistoryEntry& entry) {
+  return entry.plant_us - last.to_us < micros(timers::kPromise) + startup_of(*last.spec);
 }
 
 void note_cause(Outage& outage, const HistoryEntry& entry) {
@@ -224,8 +227,11 @@ void Outages::take(std::uint64_t number, HistoryEntry entry, const Plant& plant)
   const auto found = last_of_.find(entry.subject());
   Outage* outage = found == last_of_.end() ? nullptr : found->second;
   if (outage != nullptr && leaves_fallback(*outage, entry)) {
-    outage->via = std::exchange(outage->went_to, std::move(entry.went_to));
-    return;
+    // A later move is also told by itself, with its own time. One for another spec is no end of this outage.
+    const bool is_prompt = is_part_of_repair(*outage, entry);
+    if (is_prompt || (entry.spec && **entry.spec == *outage->spec))
+      outage->via = std::exchange(outage->went_to, entry.went_to);
+    if (is_prompt) return;
   }
   const bool begins = entry.kind == HistoryEntry::displaced || entry.kind == HistoryEntry::moved;
   if (outage == nullptr ||
