@@ -10,6 +10,8 @@ is an atomic dry run that carries what the earlier ones admitted, with their gra
 
 **Test.** `Plans` in `tests/e2e/test_foresight.py`.
 
-**What is left.** A dry run has at most 10,000 atomic steps, and `plan` tries at most 64 late interruptions. Past those it may refuse what `apply` admits.
+**What is left.** A dry run has at most 10,000 atomic steps. Past those `plan` may refuse what `apply` admits.
+
+**Late interruptions** were tried only 64 times. That limit is gone, at the cost of one dry run for each. `test_n117_*` failed before.
 
 **With `--make-room`** a dry run still took all the old room as free. Its search now gets only each put's own. The test of the swap has that case.

@@ -12,4 +12,6 @@
 
 **After an interruption** that was made without this `--undo` file, neither the ledger nor a draft has the old spec. The command now reads it from the history. `test_n1671_also_if_the_mistake_has_interrupted_it` failed before that.
 
-**A limit.** It goes back to before the change that it corrects. After two corrections without `--undo`, that is the first mistake. A chain that was retired and put again in one changeover begins a new life, and has no earlier spec.
+**After several corrections** without `--undo` it went back only one, to the first mistake. It now follows the history through each change that was superseded. `test_n1671_and_after_corrections_that_had_no_undo` failed before that.
+
+**A limit.** A chain that was retired and put again in one changeover begins a new life, and has no earlier spec.

@@ -91,13 +91,16 @@ class Line(Commands):
         wait_for(lambda: "untested" not in self.status("old"), "the first frame")
         self.new = attached("new", "v2", "cam-2")
 
+    def start_program(self, *arguments):
+        child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
+                                  self.cluster.folder, *arguments], stdout=subprocess.DEVNULL)
+        self.addCleanup(child.wait)
+        self.addCleanup(child.kill)
+
     def attach(self, *programs):
         count = len(self.cluster.get("/v1/cluster")["programs"]) + len(programs)
         for arguments in programs:
-            child = subprocess.Popen([sys.executable, "-B", Path(__file__).with_name("moody_program.py"),
-                                      self.cluster.folder, *arguments], stdout=subprocess.DEVNULL)
-            self.addCleanup(child.wait)
-            self.addCleanup(child.kill)
+            self.start_program(*arguments)
         wait_for(lambda: len(self.cluster.get("/v1/cluster")["programs"]) == count, "the programs")
 
     def mood(self, node, text):

@@ -12,9 +12,12 @@ def filling(name, node, **fields):
 
 
 class OneLane(harness.TestCase):
+    def layout(self):
+        return harness.plant(lanes=1)
+
     def setUp(self):
         super().setUp()
-        self.cluster = self.start(harness.plant(lanes=1), controllers=1, agents=1, traffic=0)
+        self.cluster = self.start(self.layout(), controllers=1, agents=1, traffic=0)
 
     def changes(self, command, content, *options):
         done = self.cluster.cli_json(command, "-f", self.write("chains.json", content), *options, expect=None)
@@ -152,3 +155,21 @@ class Schedules(harness.TestCase):
         retire = {"op": "retire", "id": "old"}
         self.assertEqual(held_after(retire, a, b), ["old"])
         self.assertEqual(held_after(a, retire), ["a"])
+
+
+class ManyLanes(OneLane):
+    COUNT = 66
+
+    def layout(self):
+        return harness.plant(edges=self.COUNT + 1, lanes=1)
+
+    def test_n117_plan_tries_each_interruption_that_waits_for_another_move(self):
+        def job(name, wcet_us, node):
+            return chain(name, wcet_us, [f"edge-{node}"], deadline_us=100_000, bytes=16)
+        nodes = range(1, self.COUNT + 1)
+        self.changes("apply", [job(f"{name}{node}", 4000, node) for node in nodes for name in "ab"])
+        moves = [{**job(f"a{node}", 4500, node), "period_us": 5000} for node in nodes]
+        moves += [job(f"b{node}", 125, self.COUNT + 1) for node in nodes]
+        planned = self.changes("plan", moves, "--interrupt")
+        self.assertEqual(set(planned.values()), {"moved"})
+        self.assertEqual(self.changes("apply", moves, "--interrupt"), planned)

@@ -18,6 +18,12 @@ class SimulatedSuccessors(lines.Commands):
         self.apply(simulated("third"), *PRUNE)
         self.assertEqual((self.timed_parts(), self.states("old", "new")), ([], ["retired"] * 2))
 
+    def test_n2102_so_does_an_early_try_of_one_of_its_specs(self):
+        self.apply(simulated("moved"))
+        self.apply([simulated("moved", bytes=100), simulated("new")], "--at", in_seconds(3600))
+        self.apply(simulated("moved", bytes=100), *PRUNE)
+        self.assertEqual(self.timed_parts(), [["moved", "new"]])
+
     def test_n1664_the_old_chain_outlasts_a_successor_that_never_runs(self):
         self.apply(simulated("old", ["edge-1"]))
         for node, options in ("edge-2", ["--no-wait"]), ("edge-3", ["--atomic"]):

@@ -1,5 +1,6 @@
 """An undo file puts back what ran, and neither it nor a saved plan harms a timed change."""
 import json
+import unittest
 
 import harness
 import lines
@@ -59,17 +60,37 @@ class OnALine(lines.Line):
         self.put_back()
 
     def test_n1671_also_if_the_mistake_has_interrupted_it(self):
+        self.undo_interruptions("v2")
+
+    def test_n1671_and_after_corrections_that_had_no_undo(self):
+        self.undo_interruptions("v2", "v3", "v2")
+
+    def undo_interruptions(self, *mistakes):
         def large(program):
             spec = attached("old", program)
             return {**spec, "stages": [{**spec["stages"][0], "memory_mb": 6000}]}
         self.apply(large("v1"))
         self.stop_old_line()
-        self.apply(large("v2"), "--interrupt", "--no-wait", "--timeout", "1s", expect=None)
-        self.assertTrue(self.cluster.get(f"/v1/changes/{self.status('old')['change_id']}")["interrupts"])
+        for program in mistakes:
+            self.apply(large(program), "--interrupt", "--no-wait", "--timeout", "1s", expect=None)
+            self.assertEqual(self.model(), program)
+            self.assertTrue(self.cluster.get(f"/v1/changes/{self.status('old')['change_id']}")["interrupts"])
         self.apply(large("v3"), "--interrupt", "--undo", self.back, "--no-wait", "--timeout", "1s", expect=None)
         self.mood("cam-1", "")
         wait_for(lambda: "change_id" not in self.status("old"), "the commit")
         self.put_back()
+
+    def test_n2103_a_recipe_that_crashes_its_model_is_taken_back_when_that_has_restarted(self):
+        def filling(**fields):
+            return attached("old", "v1", wcet_us=30_000, **fields)
+        self.apply(filling(release_us=0), "--interrupt")
+        wait_for(lambda: "change_id" not in self.status("old"), "the commit")
+        command = self.begin("apply", "-f", self.file(filling(release_us=25_000, params={"kills": 1})), "--interrupt")
+        self.assertTrue(any("put the old specs back" in line for line in command.stderr))
+        self.start_program("stage", "edge-1", "v1")
+        self.assertEqual(self.outcome(command)[0], 3)
+        self.assertNotIn("params", self.status("old")["spec"])
+        self.await_state("old", "running")
 
     def test_n1671_also_if_the_mistake_was_a_successor(self):
         self.apply(self.new, *PRUNE, "--undo", self.back, "--timeout", "1s", expect=5)
@@ -262,3 +283,37 @@ class LargeFiles(harness.TestCase):
         done = json.loads(cluster.cli("apply", "-f", back, "--no-wait", "-o", "json").stdout)
         self.assertTrue(done["atomic"])
         self.assertEqual({one["spec"]["params"]["table"][0] for one in done["results"]}, {"a"})
+
+
+@unittest.skipIf(harness.SANITIZED, "it books 25 million slots several times")
+class TooLargeForOneDecision(lines.Commands):
+    """Each quick chain repeats 250 times in the rows that the slow one has made long."""
+    COUNT = 200
+
+    def layout(self):
+        return {**harness.plant(edges=1, lanes=2000), "hyperperiod_us": 2_500_000}
+
+    def setUp(self):
+        super().setUp()
+        self.kept = simulated("slow", period_us=2_500_000)
+        self.apply(self.kept)
+        stages = [{"wcet_us": 9000, "out_bytes": 16}] * 8
+        quick = [{**simulated(f"q{index}"), "bytes": 16, "stages": stages} for index in range(self.COUNT)]
+        self.apply([*quick, {**self.kept, "priority": 9}], "--undo", self.back)
+
+    def live(self):
+        return [one["id"] for one in self.cluster.get("/v1/ledger")["chains"] if one["state"] != "retired"]
+
+    def test_n2040_an_undo_goes_one_by_one(self):
+        self.cluster.cli("apply", "-f", self.back, "--atomic", expect=2)
+        self.cluster.cli("plan", "-f", self.back, expect=1)
+        self.assertIn("one by one", self.cluster.cli("apply", "-f", self.back).stderr)
+        self.assertEqual(self.live(), ["slow"])
+        self.assertNotIn("priority", self.status("slow")["spec"])
+
+    def test_n2040_retires_alone_are_refused_too_and_a_prune_goes_in_parts(self):
+        retires = [{"op": "retire", "id": f"q{index}"} for index in range(self.COUNT)]
+        reply = self.cluster.request("POST", "/v1/changeovers", {"changes": retires, "atomic": True})
+        self.assertEqual(reply.status, 413)
+        self.apply(self.kept, *PRUNE)
+        self.assertEqual(self.live(), ["slow"])

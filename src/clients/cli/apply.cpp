@@ -133,14 +133,30 @@ bool finish_undo(const Arguments& arguments, UndoFile& file, const Changeover& c
   return false;
 }
 
-int apply(const Arguments& arguments) {
-  require_a_file_apart(arguments, "--undo");
-  const bool waits = !arguments.has("--no-wait");
-  const Changeover::Patience patience{arguments.duration("--timeout"), waits};
+using Job = int (*)(const Arguments&, client::Client&, const PlantPtr&, client::Changes);
+
+// Only the controllers can tell whether an undo books or frees too much for one decision, and only when it is sent.
+int run_on_files(const Arguments& arguments, const char* output, Job job) {
+  require_a_file_apart(arguments, output);
   client::Client client(settings_of(arguments));
   const PlantPtr plant = client::fetch_plant_with_removed(client);
   client::Changes changes = asked_for(arguments, *plant);
-  require_no_loss_of_input(arguments, "--undo", changes);
+  require_no_loss_of_input(arguments, output, changes);
+  if (changes.is_undo && changes.at.empty() && !arguments.has("--atomic")) {
+    try {
+      return job(arguments, client, plant, changes);
+    } catch (const client::ApiError& error) {
+      if (error.status() != 413) throw;
+    }
+    remark("This undo is too large to be all or nothing, so its changes go one by one.");
+    changes.atomic = false;
+  }
+  return job(arguments, client, plant, std::move(changes));
+}
+
+int apply_changes(const Arguments& arguments, client::Client& client, const PlantPtr& plant, client::Changes changes) {
+  const bool waits = !arguments.has("--no-wait");
+  const Changeover::Patience patience{arguments.duration("--timeout"), waits};
   UndoFile undo(arguments.text("--undo"), identity_of(arguments, changes, *plant), plant);
   Changeover changeover(client, plant, changes_of(arguments, client, *plant, std::move(changes)));
   changeover.require_fresh();
@@ -163,13 +179,12 @@ int apply(const Arguments& arguments) {
   return is_open || late + changeover.count(Effect::kept) > 0 ? kFailed : kOk;
 }
 
-int plan(const Arguments& arguments) {
-  if (arguments.has("--plant")) return plan_on_plant(arguments);
-  require_a_file_apart(arguments, "--save");
-  client::Client client(settings_of(arguments));
-  const PlantPtr plant = client::fetch_plant_with_removed(client);
-  client::Changes changes = asked_for(arguments, *plant);
-  require_no_loss_of_input(arguments, "--save", changes);
+int apply(const Arguments& arguments) {
+  static_cast<void>(arguments.duration("--timeout"));  // a bad one is reported before any controller is asked
+  return run_on_files(arguments, "--undo", apply_changes);
+}
+
+int plan_changes(const Arguments& arguments, client::Client& client, const PlantPtr& plant, client::Changes changes) {
   changes = changes_of(arguments, client, *plant, std::move(changes));
   const std::string saved = arguments.text("--save");
   const bool can_be_atomic = fit_one_call(changes, *plant) && !names_an_id_again(changes);
@@ -188,6 +203,10 @@ int plan(const Arguments& arguments) {
         fmt::format("`hollowmere apply -f {}` makes these changes, unless one of their specs changes first.", saved));
   }
   return changeover.changes_some() ? kFaultOrChanges : kOk;
+}
+
+int plan(const Arguments& arguments) {
+  return arguments.has("--plant") ? plan_on_plant(arguments) : run_on_files(arguments, "--save", plan_changes);
 }
 
 int retire(const Arguments& arguments) {

@@ -14,9 +14,6 @@ namespace {
 namespace json = boost::json;
 using client::field_of;
 
-// Each takes a dry run of its own.
-constexpr std::size_t kMostLateInterruptions = 64;
-
 // Such a move frees nothing, however little its new spec needs.
 bool keeps_a_grant(const boost::json::value& before, const boost::json::value& planned) {
   const auto id_of = [](const boost::json::value& grant) { return client::integer_of(grant, "id"); };
@@ -77,7 +74,6 @@ bool Changeover::assume_planned(std::size_t more) {
 }
 
 void Changeover::rehearse_retries() {
-  std::size_t tried_alone = 0;
   for (std::size_t before = SIZE_MAX; count(Effect::moved) + count(Effect::retired) > 0;) {
     const std::vector<Item*> waiting = select(lacked_room);
     if (waiting.empty() || std::exchange(before, waiting.size()) == waiting.size()) break;
@@ -91,7 +87,7 @@ void Changeover::rehearse_retries() {
     for (Item* item : interrupting) item->change.interrupt = true;
     for (Item* item : interrupting) {
       if (!lacked_room(item->result) || !item->was_live || item->earlier != nullptr) continue;
-      if (++tried_alone > kMostLateInterruptions || !assume_planned(2)) break;
+      if (!assume_planned(2)) break;
       send({&item, 1}, true);
     }
   }

@@ -156,12 +156,17 @@ void Changeover::prune() {
 void Changeover::send_prune(std::vector<Item*> items) {
   if (count(Effect::refused) == 0 && !atomic_) {
     if (dry_run_) return send_in_parts(items);
+    std::size_t most = controller::kMaxAtomicSteps;
     for (int tries = 0; !items.empty() && tries < kMostTries;) {
-      const std::span part = std::span(items).first(std::min(items.size(), controller::kMaxAtomicSteps));
+      const std::span part = std::span(items).first(std::min(items.size(), most));
       try {
         send(part, true, conditions_of_prune());
         items.erase(items.begin(), items.begin() + std::ssize(part));
       } catch (const client::ApiError& error) {
+        if (error.status() == 413 && part.size() > 1) {
+          most = part.size() / 2;
+          continue;
+        }
         const auto refused =
             std::ranges::find(items, text_of(error.body(), "id"), [](const Item* item) { return item->change.id; });
         if (is_unmet_condition(error.body()) || refused == items.end()) throw;

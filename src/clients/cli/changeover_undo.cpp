@@ -69,6 +69,18 @@ void allow_made(client::Client& client, const Plant& plant, client::Changes& cha
   }
 }
 
+// Those of the millisecond in which that change was made. Empty if the controllers have forgotten it.
+boost::json::array entries_at_start_of(client::Client& client, const boost::json::value& change) {
+  const std::string made = client::text_of(client::field_of(change, "made"), "at");
+  if (made.empty()) return {};
+  const std::string until =
+      absl::FormatTime(absl::RFC3339_full, instant_of(made) + absl::Milliseconds(1), absl::UTCTimeZone());
+  const boost::json::value story =
+      client::get(client, fmt::format("/v1/history?limit={}&since={}&until={}", kMostEntriesOfAChange,
+                                      client::escape(made), client::escape(until)));
+  return client::list_of(story, "entries");
+}
+
 }  // namespace
 
 // A status shows the newest spec, which in an open change may never have run. An undo goes back to
@@ -104,28 +116,31 @@ std::set<ChangeId> Changeover::corrected_changes() const {
   return changes;
 }
 
-// The ledger keeps no way back from a change that interrupts. Its history still has the specs that ran before.
+// The ledger keeps no way back from a change that interrupts. Its history still has the specs that ran before, and
+// before the changes that it has superseded in turn.
 void Changeover::read_interrupted(ChangeId change, std::span<Item* const> items) {
-  const boost::json::value record = record_of(change);
-  const std::string made = client::text_of(client::field_of(record, "made"), "at");
-  if (!client::flag_of(record, "interrupts") || made.empty()) return;
-  const std::string until =
-      absl::FormatTime(absl::RFC3339_full, instant_of(made) + absl::Milliseconds(1), absl::UTCTimeZone());
-  const boost::json::value story =
-      client::get(client_, fmt::format("/v1/history?limit={}&since={}&until={}", kMostEntriesOfAChange,
-                                       client::escape(made), client::escape(until)));
-  absl::flat_hash_map<std::string, const boost::json::value*> ran;
-  for (const boost::json::value& entry : client::list_of(story, "entries")) {
-    const boost::json::value& previous = client::field_of(entry, "previous");
-    if (previous.is_object() && static_cast<Revision>(client::integer_of(entry, "revision")) >= change)
-      ran.try_emplace(client::text_of(entry, "chain"), &previous);
+  if (!client::flag_of(record_of(change), "interrupts")) return;
+  absl::flat_hash_map<std::string, boost::json::value> ran;
+  for (std::set<ChangeId> left{change}; !left.empty();) {
+    const ChangeId newest = left.extract(std::prev(left.end())).value();
+    absl::flat_hash_set<std::string> told;
+    for (const boost::json::value& entry : entries_at_start_of(client_, record_of(newest))) {
+      const boost::json::value& previous = client::field_of(entry, "previous");
+      if (previous.is_object() && static_cast<Revision>(client::integer_of(entry, "revision")) >= newest &&
+          told.insert(client::text_of(entry, "chain")).second)
+        ran[client::text_of(entry, "chain")] = previous;
+      const auto other = static_cast<ChangeId>(client::integer_of(entry, "change_id"));
+      if (other < newest && client::text_of(entry, "change_state") == "aborting" &&
+          is_superseded(client::field_of(entry, "error")))
+        left.insert(other);
+    }
   }
   for (Item* item : items) {
     const auto spec = ran.find(item->change.id);
     if (immediate_change_of(item->before) != change || spec == ran.end() || !is_in_force(item->ran) ||
-        client::field_of(item->ran, "spec") == *spec->second)
+        client::field_of(item->ran, "spec") == spec->second)
       continue;
-    item->ran.as_object()["spec"] = *spec->second;
+    item->ran.as_object()["spec"] = spec->second;
     item->ran.as_object()["grants"] = boost::json::array();
   }
 }
@@ -181,7 +196,7 @@ client::Changes Changeover::undo(const client::Changes& unfinished) const {
   for (const client::Change& back : unfinished.list) {
     if (!known.contains(back.id)) changes.list.push_back(back);
   }
-  changes.atomic = fit_one_call(changes, *plant_);
+  changes.atomic = changes.is_undo = fit_one_call(changes, *plant_);
   let_interrupt_the_retired(changes);
   // A chain whose present grant serves its old spec keeps that grant, which may be where a timed change had its room.
   changes.make_room = std::ranges::any_of(changes.list, [](const auto& back) { return back.next && back.next->spec; });
@@ -282,10 +297,23 @@ void Changeover::take_back(std::span<Item* const> items) {
       }
     }
     if (changes.list.empty()) return;
-    allow_made(client_, *plant_, changes);
-    Changeover back(client_, plant_, std::move(changes));
-    back.takes_back_ = true;
-    back.apply(patience_);
+    // The new spec may have crashed a program that the old one needs too, and that is about to be restarted.
+    std::optional<Changeover> attempt;
+    Meter meter;
+    for (const Micros began_us = monotonic_now();; pause_between_looks(client_, began_us)) {
+      client::Changes left = changes;
+      allow_made(client_, *plant_, left);
+      attempt.emplace(client_, plant_, std::move(left)).takes_back_ = true;
+      try {
+        attempt->apply(patience_);
+        break;
+      } catch (const client::ApiError& error) {
+        const bool may_pass = client::text_of(error.body(), "reason") == "path_unhealthy";
+        if (!may_pass || attempt->has_been_answered() || monotonic_now() >= end_us_) throw;
+        meter.show(harmless(fmt::format("Waiting to put the old specs back: {}", error.what())));
+      }
+    }
+    const Changeover& back = *attempt;
     back.print_gaps();
     revision_ = back.revision_;
     for (const Item& done : back.items_) {

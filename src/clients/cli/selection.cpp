@@ -51,7 +51,7 @@ void claim_ids(client::Client& client, const std::vector<std::string>& ids, bool
 
 // Files say what is to run now. A chain that only waits for its time may be what the rest of its changeover relies on,
 // so it is pruned only if nothing of that changeover is left to come.
-void spare_timed_successors(client::Client& client, const Plant& plant, const client::Changes& changes,
+void spare_timed_successors(client::Client& client, const client::Changes& changes,
                             std::vector<client::Change>& pruned) {
   absl::flat_hash_map<std::string, const json::value*> timed;
   for (const json::value& status : changes.statuses) {
@@ -62,9 +62,8 @@ void spare_timed_successors(client::Client& client, const Plant& plant, const cl
   absl::flat_hash_set<std::string> settled;
   for (const client::Change& change : pruned) settled.insert(change.id);
   for (const client::Change& change : changes.list) {
-    if (!timed.contains(change.id) || change.next) continue;
-    if (!change.spec || are_same(change.spec, client::next_of(*timed.at(change.id), plant)->spec))
-      settled.insert(change.id);
+    // A put leaves the chain in its timed change, even if it has that very spec.
+    if (!change.spec && !change.next) settled.insert(change.id);
   }
   absl::flat_hash_set<std::string> needed;
   const json::value set = client::get(client, "/v1/changeovers");
@@ -135,7 +134,7 @@ void select_changes(const Arguments& arguments, client::Client& client, const Pl
     picked.insert(id);
     if (prune && !named.contains(id)) pin(kept.emplace_back(client::Change{.id = id, .pruned = true}), status, plant);
   }
-  spare_timed_successors(client, plant, changes, kept);
+  spare_timed_successors(client, changes, kept);
   std::vector<std::string> newcomers;
   for (const client::Change& change : changes.list) {
     if (is_picked(change) && picked.insert(change.id).second) newcomers.push_back(change.id);

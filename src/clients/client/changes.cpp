@@ -206,8 +206,10 @@ void set_cycle(Changes& changes, const Field& field) {
   changes.cycle_us = us;
 }
 
-void note_their_changeover(const Fields& changeover, std::span<Change> list) {
-  for (Change& change : list) {
+// Its changes are those from `first` on.
+void note_their_changeover(const Fields& changeover, Changes& changes, std::size_t first) {
+  changes.is_undo = changeover.flag("undo") && (first == 0 || changes.is_undo);
+  for (Change& change : std::span(changes.list).subspan(first)) {
     change.is_timed = changeover.find("at").has_value();
     change.is_saved = changeover.find("cycle_us").has_value();
   }
@@ -222,7 +224,7 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     for (const Field id : removed->items()) changes.removed_edge_nodes.emplace_back(id.name());
   }
   if (members.find("changes")) {
-    const Fields changeover(field, {"changes", "atomic", "make_room", "at", "cycle_us"});
+    const Fields changeover(field, {"changes", "atomic", "make_room", "at", "cycle_us", "undo"});
     if (const auto at = changeover.find("at")) {
       if (!changes.at.empty() && changes.at != at->text()) at->fail("differs from that of an earlier file");
       changes.at = at->text();
@@ -232,7 +234,7 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
     const std::size_t first = changes.list.size();
     read_each(changeover.get("changes"),
               [&](const Field& item) { changes.list.push_back(read_operation(item, plant)); });
-    note_their_changeover(changeover, std::span(changes.list).subspan(first));
+    note_their_changeover(changeover, changes, first);
   } else if (members.find("chains") && !members.find("spec")) {
     const Fields list(field, {"chains", "revision", "total", "next", "cycle_us", "removed_edge_nodes"});
     if (const auto page = list.find("next"); page && !page->value().is_null())
@@ -329,7 +331,7 @@ void parse_our_own_file(std::string_view text, const Plant& plant, Changes& chan
   });
   const Field changeover(rest);
   read_any(changeover, plant, changes);
-  note_their_changeover(Fields(changeover), std::span(changes.list).subspan(first));
+  note_their_changeover(Fields(changeover), changes, first);
 }
 
 void parse_text(std::string_view text, std::string_view path, const Plant& plant, Changes& changes) {
@@ -478,6 +480,7 @@ std::optional<Next> next_of(const boost::json::value& status, const Plant& plant
 std::string write_changeover(const Changes& changes, const Plant& plant) {
   std::string text =
       fmt::format(R"({{"atomic":{},{})", changes.atomic, changes.make_room ? R"("make_room":true,)" : "");
+  if (changes.is_undo) text += R"("undo":true,)";
   if (changes.cycle_us != 0) text += fmt::format(R"("cycle_us":{},)", changes.cycle_us);
   if (!changes.at.empty()) {
     format::write_string(text += R"("at":)", changes.at);

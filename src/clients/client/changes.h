@@ -55,6 +55,7 @@ struct Changes {
   std::vector<Change> list;
   bool atomic = false;
   bool make_room = false;
+  bool is_undo = false;                         // so it may be made one by one, if it is too large to be atomic
   std::string at;                               // in RFC 3339; empty for now
   boost::json::array statuses;                  // of some of their chains, if those have just been read
   std::int32_t cycle_us = 0;                    // for a file that is kept: the period of the specs that name none

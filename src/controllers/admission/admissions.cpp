@@ -130,6 +130,9 @@ void Admissions::start(Iterator entry) {
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())
     return finish(entry, {.revision = context_.ledger().tables().revision, .moved = std::move(pending.moved)});
+  if (const auto* retires = std::get_if<Decide>(&pending.write.command.action)) {
+    if (RefusalPtr refusal = excess_weight_of(context_.ledger(), *retires)) return refuse(entry, std::move(refusal));
+  }
   if (auto* change = std::get_if<ledger::SetPlant>(&pending.write.command.action)) {
     // A new plant can stall the controllers, which puts verdicts off as well as repairs. It may be what ends a run of
     // failures, so its wait is bounded.

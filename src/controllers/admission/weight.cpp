@@ -41,7 +41,9 @@ std::int64_t slots_of(const ledger::Ledger& ledger, const std::vector<const Gran
 
 RefusalPtr excess_weight_of(const ledger::Ledger& ledger, const ledger::Decide& decide) {
   // One chain cannot be sent in parts. A plan for an older plant is made again anyway.
-  if (!decide.changeover || decide.steps.size() <= 2 || decide.plant_version != ledger.tables().plant_version)
+  if (!decide.changeover || decide.steps.size() <= 2) return nullptr;
+  const auto is_put = [](const ledger::Step& step) { return std::holds_alternative<ledger::Put>(step); };
+  if (decide.plant_version != ledger.tables().plant_version && std::ranges::any_of(decide.steps, is_put))
     return nullptr;
   if (ledger::first_refused(decide) != nullptr) return nullptr;  // it books nothing
   std::vector<const Grant*> booked;

@@ -107,7 +107,8 @@ RefusalPtr timed_interruption_in(const Changeover& changeover) {
 }
 
 Changeover read_changeover(const boost::json::value& value, const Plant& plant, bool dry_run) {
-  const Fields body(Field(value), {"changes", "atomic", "make_room", "at", "cycle_us", "if_chains"});
+  const Fields body(Field(value), {"changes", "atomic", "make_room", "at", "cycle_us", "if_chains", "undo"});
+  static_cast<void>(body.flag("undo"));  // an undo file's mark for `apply`
   if (const auto cycle = body.find("cycle_us");
       cycle && cycle->integer<std::int32_t>(1, INT32_MAX) != plant.timing().cycle_us)
     cycle->fail("is no longer the plant's, so a spec without period_us would get another period");
