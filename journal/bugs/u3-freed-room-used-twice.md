@@ -25,13 +25,29 @@ Without that, each camera that changes its host would count twice, and repairs w
 
 **Fix.** A new spec's grant awaits its room until every agent on a passive switch has registered again, or is silent to its neighbours. The ledger had that list already, so nothing new is stored.
 
-**Not chosen.** Repairs and drains could wait too. But a chain must be able to leave the very node that is not heard.
-
 **Tests.** `PacedAfterARestore` in the same file.
 
 **Cost.** One agent that runs but reaches no controller after a restore holds up all new attached specs on passive switches.
 
+## The backup's own grants, and their repairs
+
+**It showed** when a chain was retired after the backup, and another took its room. The restore brought the first back while the second one's camera heard no controller, and both marked their frames.
+
+**Cause.** Only new specs waited, since a chain must be able to leave the very node that is not heard.
+
+**Fix.** One rule, in `ledger/lost_grants.h`: until those agents are heard, every attached grant across the passive switches that they can reach awaits its room. That takes away the mark, and need not stop the frames.
+A grant that is active runs unmarked, and so does the repair of a chain that is out or may be. An agent that has marked a grant's frames all along keeps doing so, since the lost history had booked that grant too.
+So an ordinary restore beside a running plant changes nothing for its chains.
+
+**Tests.** `PacedAfterARestore.TheBackupsOwnChainWaitsToo`, which was marked, and the three after it.
+
+**Cost.** While one agent runs and reaches no controller after a restore, drains and new fallbacks on passive switches wait too, and repaired chains have no priority. Each such chain gets one more revision when the wait ends.
+An agent of 0.5.0 stops marking for that time.
+
 ## What is left
 
-- After a restore, the backup's own grants and their repairs do not wait, nor does anything wait for an agent that first ran after the backup. `TheBackupsOwnChainWaitsToo` is marked as expected to fail.
-- Two agents that have both failed, and still hear each other, go on marking. Waiting for them would keep the room of any two dead agents for ever. Making them stop would unmark every chain whose agent misses one neighbour while no controller works.
+| Case | Why |
+|---|---|
+| Two agents have both failed, and still hear each other. | No rule can end it. To the controllers they look like two dead agents, whose room must be given away. To themselves it looks as if all controllers and their other neighbours had died, and then their chain must keep its marks. |
+| An agent first ran after the backup, and hears no controller after the restore. | The backup has no trace of it. If its node is in the backup's plant, it looks like a machine that was never installed, for which nothing may wait. |
+| After a restore, one agent comes back with a grant that the lost history had taken from it as failed, while another is still not heard. | It takes the grant for one that it has run all along. Nothing was tried. |

@@ -273,14 +273,58 @@ TEST_P(PacedAfterARestore, TheBackupsOwnChainWaitsToo) {
     plant.admit(heavy("old", 0, 2));
     set_management(camera_of(0), agent::Fault::Kind::cut);
   });
-  bool overlap = false;
-  try {
-    plant.run(3 * kSecond);
-  } catch (const Violation& violation) {
-    ASSERT_THAT(violation.what(), ::testing::HasSubstr("is used twice"));
-    overlap = true;
-  }
-  expected_failure("U3", !overlap);
+  plant.run(3 * kSecond);
+  const auto marked = plant.marked_frames.marked("kept");
+  EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.marked("kept"), marked);
+  set_management(camera_of(0), agent::Fault::Kind::restore);
+  plant.run(2 * kSecond);
+  const auto unmarked = plant.marked_frames.unmarked("kept");
+  EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("kept"), unmarked);
+  EXPECT_THAT(plant.record.tables().awaiting_room, ::testing::IsEmpty());
+}
+
+TEST_P(PacedAfterARestore, AndSoDoesARepair) {
+  Spec kept = heavy("kept", 1, 1);
+  kept.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.admit(kept);
+  ASSERT_TRUE(uses(*plant.plant, *plant.status("kept")->grants.front().grant, node_part(edge_of(1))));
+  restore_after([&] {
+    plant.admit(heavy("old", 0, 2));
+    set_management(camera_of(0), agent::Fault::Kind::cut);
+  });
+  plant.run(2 * kSecond);
+  ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1)), nullptr);
+  plant.run(2 * kSecond);
+  const auto marked = plant.marked_frames.marked("kept");
+  EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.marked("kept"), marked);
+}
+
+TEST_P(PacedAfterARestore, AChainThatHasRunAllAlongKeepsItsMarks) {
+  plant.admit(heavy("kept", 1, 1));
+  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
+  set_management(camera_of(0), agent::Fault::Kind::restore);
+  EXPECT_EQ(plant.hears("kept", 2 * kSecond), Words{"m"});
+  EXPECT_EQ(plant.marked_frames.unmarked("kept"), 0);
+}
+
+TEST_P(PacedAfterARestore, AChainLeavesAnAgentThatMayHaveDroppedItsGrant) {
+  Spec kept = heavy("kept", 1, 1);
+  kept.bytes = 1'000;  // so that a second grant fits beside the first
+  kept.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.admit(kept);
+  ASSERT_TRUE(uses(*plant.plant, *plant.status("kept")->grants.front().grant, node_part(edge_of(1))));
+  restore_after([&] {
+    plant.retire("kept");
+    plant.run(kSecond);
+    set_management(edge_of(1), agent::Fault::Kind::cut);
+  });
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
 }
 
 TEST_P(Paced, ALineWhoseStageHasFailedBrieflyOutlivesTheNodeOfItsFallback) {

@@ -80,6 +80,8 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     load_programs(entry, now.local);
   } else {
     index(entry, false);
+    // Only a restore makes a known grant wait. The lost history had room for one that has run here all along.
+    if (entry.holding.phase != Phase::draining) message.holding.awaits_room &= entry.holding.awaits_room;
     entry.holding = std::move(message.holding);
     entry.protects |= message.protects;  // its version may have begun to run while it loads
     entry.interlude = message.interlude;

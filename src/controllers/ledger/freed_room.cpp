@@ -5,6 +5,7 @@
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
+#include "ledger/lost_grants.h"
 #include "model/queues.h"
 
 namespace hollowmere::ledger {
@@ -84,13 +85,6 @@ bool may_be_in_use(const Tables& tables, const FreedRoom& room) {
           is_out_of_touch(tables.health[node_part(room.receiver)].condition));
 }
 
-// One that is silent to its neighbours stops marking by itself.
-bool may_run_lost_grants(const Tables& tables, NodeIndex agent) {
-  const Plant& plant = *tables.plant;
-  return plant.has_part(node_part(agent)) && tables.health[node_part(agent)].condition < Condition::doubted &&
-         std::ranges::any_of(plant.ports(agent), [&](const Plant::Port& port) { return plant.is_passive(port.to); });
-}
-
 // The ports of a switch share its memory, so all of those count.
 bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& grant) {
   const Plant& plant = *tables.plant;
@@ -138,14 +132,9 @@ void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
   if (awaits(before) && !awaits(&after)) std::erase(tables.awaiting_room, after.id());
 }
 
-bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding) {
+bool must_await_room(const Tables& tables, const Queues& booked, const Version&, const Holding& holding) {
   if (!is_marked(tables, *holding.grant)) return false;
-  // A chain that has run must be able to leave the very nodes that are not heard.
-  const bool is_new_spec = !version.has_run && !holding.repairs;
-  if (is_new_spec && std::ranges::any_of(holding.grant->hops, &Hop::is_paced) &&
-      std::ranges::any_of(tables.inherited, [&](NodeIndex node) { return may_run_lost_grants(tables, node); }))
-    return true;
-  return needs_freed_room(tables, booked, *holding.grant);
+  return may_meet_lost_grants(tables, *holding.grant) || needs_freed_room(tables, booked, *holding.grant);
 }
 
 bool is_due(const Tables& tables, const FreedRoom& room, Micros now_us) {
@@ -173,7 +162,10 @@ Outcome Ledger::run(const Vacated& vacated) {
 }
 
 void Ledger::end_waits_for_room() {
-  for (const std::string& id : std::vector(tables_.awaiting_room)) {
+  // After a restore thousands of agents may come one by one, while thousands of chains wait for the last.
+  constexpr std::size_t kFewChains = 100;
+  const bool all_wait = tables_.awaiting_room.size() > kFewChains && may_lost_grants_be_anywhere(tables_);
+  for (const std::string& id : all_wait ? std::vector<std::string>() : tables_.awaiting_room) {
     const ChainPtr before = find(id);
     if (!before) {
       std::erase(tables_.awaiting_room, id);

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "ledger/draft.h"
 #include "ledger/features.h"
+#include "ledger/lost_grants.h"
 #include "model/ways.h"
 
 namespace hollowmere::ledger {
@@ -397,7 +398,7 @@ void begin_epoch(Tables& tables, std::uint64_t epoch, Revision floor) {
       settle(tables, chain.get(), draft);
       chain = std::make_shared<const Chain>(status_of(tables, std::move(draft)));
     }
-    tables.chains.edit(position) = renumbered(chain);
+    tables.chains.edit(position) = renumbered(awaiting_lost_grants(tables, chain));
   }
 }
 

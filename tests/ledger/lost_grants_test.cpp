@@ -1,0 +1,55 @@
+// After a restore, which agents a grant across passive switches waits for.
+
+#include "ledger/lost_grants.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/ledger.h"
+#include "support/small_plant.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+using namespace hollowmere::testing;
+
+// The last edge node hangs on a second passive switch.
+class LostGrants : public ::testing::Test {
+ protected:
+  static constexpr NodeIndex kOtherSwitch = 6;
+
+  LostGrants() {
+    layout.nodes.push_back({"other", NodeKind::network_switch});
+    for (const NodeIndex node : {kSwitch, kOtherSwitch}) {
+      layout.nodes[node].passive = true;
+      layout.nodes[node].buffer_bytes = 2'000'000;
+    }
+    layout.links[link_to(kEdgeC)].b = kOtherSwitch;
+  }
+
+  [[nodiscard]] bool waits_for(NodeIndex unheard) const {
+    Tables tables = genesis(std::make_shared<const Plant>(layout), 1);
+    tables.inherited = {unheard};
+    tables.set_health(node_part(unheard), {});
+    Grant grant = *grant_on(kEdgeA);
+    grant.attached = true;
+    return may_meet_lost_grants(tables, grant);
+  }
+
+  Layout layout = small_layout();
+};
+
+TEST_F(LostGrants, N2121OnlyAnAgentWhoseFramesCanReachItsSwitchesHoldsAGrantUp) {
+  EXPECT_TRUE(waits_for(kEdgeB));
+  EXPECT_FALSE(waits_for(kEdgeC));
+  layout.links.push_back({"trunk", kSwitch, kOtherSwitch, 1'000, 1, 125'000});
+  EXPECT_TRUE(waits_for(kEdgeC));
+}
+
+TEST_F(LostGrants, N2122ANodeThatNoLongerHasAnAgentHoldsNoneUp) {
+  EXPECT_TRUE(waits_for(kPlc));
+  layout.nodes[kPlc].hosts = {kEdgeA};
+  EXPECT_FALSE(waits_for(kPlc));
+}
+
+}  // namespace
+}  // namespace hollowmere::ledger
