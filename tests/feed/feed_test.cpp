@@ -136,6 +136,22 @@ TEST_F(Feeds, AnAddressFromBeforeARestoreIsMarkedUntilItsAgentIsBack) {
   EXPECT_FALSE(is_marked());
 }
 
+TEST_F(Feeds, N2120ARevokedKeyFromBeforeARestoreCountsOnceItsAgentStaysAway) {
+  const std::string key(64, '5');
+  ledger.apply({ledger::Register{{kSwitch}, "here", ledger::short_key(key)}});
+  ledger::Tables restored = ledger::decode_tables(ledger::encode_tables(ledger.tables()));
+  ledger::begin_epoch(restored, 2, 1'000);
+  ledger = ledger::Ledger(ledger::decode_tables(ledger::save_tables(restored)));
+  const auto is_shut_out = [&] {
+    const Slice::Port port = slice_for(*ledger.view(), std::array{kEdgeA}).ports.at(0);
+    return port.is_revoked && !port.is_inherited;
+  };
+  ledger.apply({ledger::RevokeKey{{key, "agent-sw"}}});
+  EXPECT_FALSE(is_shut_out()) << "it may be in line with a newer key";
+  ledger.apply({ledger::SetHealth{{{node_part(kSwitch), Condition::unreachable}}}});
+  EXPECT_TRUE(is_shut_out());
+}
+
 TEST_F(Feeds, AHeartbeatNeedsNoSubscriptionAndCountsOnlyForTheAgentsOwnNodes) {
   say(Heartbeat{.links = {{kSwitch, kCamera, kEdgeA, 99}}});
   EXPECT_THAT(heard, ElementsAre(kSwitch, kCamera));

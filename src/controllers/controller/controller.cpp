@@ -399,6 +399,11 @@ class Controller::Parts final : private admission::Context {
     groomer.on_applied(standing.tables(), standing.now);
     if (!rare.registered.empty()) feed.on_registered(rare.registered);
     if (rare.revoked) feed.on_revoked(standing.tables(), *rare.revoked);
+    for (const auto& [part, health] : rare.health) {
+      if (is_link_part(part) || !standing.tables().is_inherited(index_of_part(part))) continue;
+      if (standing.tables().access->has_revoked(standing.tables().agent_key(index_of_part(part))) && !rare.layout)
+        feed.on_registered({index_of_part(part)});
+    }
     if (standing.tables().plant_version != plant_version) {
       pool.on_new_plant();
       feed.on_new_plant(standing.tables());

@@ -44,8 +44,12 @@ const Version& version_of(const Chain& chain, const Holding& holding) {
   return chain.committed();
 }
 
+// Neighbours ignore what a restored ledger knows of an agent, since that may have a newer key. But that ends once it
+// has had its time to show one, or else a revoked key, which cannot register, would never be shut out.
 protocol::Contact contact_of(const ledger::Tables& tables, NodeIndex node) {
-  return {node, tables.addresses[node], tables.is_inherited(node), tables.access->has_revoked(tables.agent_key(node))};
+  const bool is_revoked = tables.access->has_revoked(tables.agent_key(node));
+  const bool is_shut_out = is_revoked && !is_well(tables.health[node_part(node)].condition);
+  return {node, tables.addresses[node], tables.is_inherited(node) && !is_shut_out, is_revoked};
 }
 
 }  // namespace
