@@ -40,7 +40,7 @@ A read took up to 1.5 s in the worst run, so a repair on so full a network can s
 
 ## K2 and K27 in simulated time
 
-Both have a marked test in `tests/simulation/management_test.cpp`. Each figure below is the range over eight seeds, with spare heartbeats.
+Both have a test in `tests/simulation/management_test.cpp`. These figures are from before [K2](bugs/k2-starved-controllers.md) was mended and [K27](bugs/k27-lossy-management-network.md) narrowed. Each figure below is the range over eight seeds, with spare heartbeats.
 
 **K2.** For ten seconds all three controllers run and stand still by turns, each for its own random spells. These are the new terms:
 

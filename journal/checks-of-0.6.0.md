@@ -67,11 +67,6 @@ Most of a test program was debug information, so that is now compressed at the l
 
 On c15982e8, the scripts of 122 earlier bugs and 36 earlier findings showed nothing that 0.5.0 does not show. That of N42 had no verdict on the loaded machine, and passed when it was run again. Two needed nginx and Prometheus, which they did not get.
 
-## K2, tried and not merged
-
-A controller whose own host keeps stalling it could give its peers as much longer, up to 0.6 s, unless a repair is waiting. With that, all 16 seeds of K2's marked test had at most one election, and the replica's tests passed.
-It changes the timing of every election on a busy host, and the simulation's sets have not run with it, so it is not in the product.
-
 ## The scripts outgrew their four parts
 
 Under ASan, at idle priority beside other work, all four parts of `scripts_test` ran into the limit of 1,200 s, with 917 of about 1,280 scripts done and none failed. They are now cut into 24 parts. The scripts and the limit are the same.

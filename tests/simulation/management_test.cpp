@@ -59,10 +59,8 @@ Micros repair_time_with_loss(std::uint64_t seed, unsigned percent) {
 
 TEST(Management, ControllersThatAreStarvedAlikeHaveAtMostOneElection) {
   ASSERT_EQ(elections_while_starved(1, 50 * kMillisecond), 0);
-  bool holds = true;
-  for (std::uint64_t seed = 1; holds && seed <= kSeeds; ++seed)
-    holds = elections_while_starved(seed, 400 * kMillisecond) <= 1;
-  expected_failure("K2", holds);
+  for (std::uint64_t seed = 1; seed <= kSeeds; ++seed)
+    EXPECT_LE(elections_while_starved(seed, 400 * kMillisecond), 1) << seed;
 }
 
 TEST(Management, ARepairTakesTwoSecondsThoughTheControllersLoseManyPackets) {

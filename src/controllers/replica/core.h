@@ -85,6 +85,7 @@ class Core {
   void enter_term();
   void follow(Member leader);
   void wait_for_leader();
+  [[nodiscard]] Micros allowance_for(const Peer& peer) const;
   [[nodiscard]] Micros patience() const;
   void lose_leader();
   void step_down(std::string_view why);

@@ -17,6 +17,8 @@ constexpr Micros kStuckApplier = 500 * kMillisecond;
 constexpr Micros kLeastTerm = 10 * kSecond;
 constexpr Micros kHurryFor = kSecond;
 constexpr Micros kSilencesFade = 5 * kSecond;  // to about a third
+// After this long, and an election, a repair can still be made within its two seconds.
+constexpr Micros kMostAllowance = 600 * kMillisecond;
 constexpr unsigned kMaxDoublings = 4;
 
 }  // namespace
@@ -50,8 +52,14 @@ void Core::wait_for_leader() {
   election_at_ = leader_heard_at_ + patience() + rank * options_.heartbeat + deference();
 }
 
+// Where the hosts keep stalling all members alike, the next leader would be no better. So one that is stalled itself
+// expects as much of a peer that ails too.
+Micros Core::allowance_for(const Peer& peer) const {
+  return peer.ails ? std::min(2 * self_check_.longest_stall(), kMostAllowance) : 0;
+}
+
 Micros Core::patience() const {
-  if (clock_ >= hurried_until_) return options_.election_timeout;
+  if (clock_ >= hurried_until_) return options_.election_timeout + allowance_for(peers_[*leader_]);
   return std::min(3 * std::max(leader_silence_, options_.heartbeat), options_.election_timeout);
 }
 
@@ -123,7 +131,7 @@ std::optional<std::string_view> Core::unfit_to_lead() const {
     return self_check_.ailment() == Ailment::starved ? "its host gives it too little processor time"
                                                      : "its disk is slow";
   const auto followers = std::ranges::count_if(peers_, [&](const Peer& peer) {
-    return peer.progress && clock_ - peer.followed_at < 2 * options_.election_timeout;
+    return peer.progress && clock_ - peer.followed_at < 2 * options_.election_timeout + allowance_for(peer);
   });
   if (followers < options_.members / 2) return "no majority follows";
   return std::nullopt;

@@ -8,6 +8,7 @@ namespace {
 // One long pause is over when it is noticed. Only stalls that keep coming are an ailment.
 constexpr Micros kLongestStall = 100 * kMillisecond;
 constexpr double kStallsFade = kSecond;
+constexpr Micros kLongestStallFades = 3 * kSecond;  // to about a third
 constexpr double kStarvedAbove = 0.4;
 constexpr double kWellBelow = 0.1;
 constexpr Micros kSlowWrite = kSecond;
@@ -23,6 +24,8 @@ void SelfCheck::pass(Micros elapsed, Micros late, Micros writing_for) {
   const Micros stall = std::min(late, kLongestStall);
   const auto counted = static_cast<double>(elapsed - late + stall);
   stalled_share_ += (static_cast<double>(stall) - stalled_share_ * counted) / kStallsFade;
+  longest_stall_ -= longest_stall_ * std::min(elapsed, kLongestStallFades) / kLongestStallFades;
+  longest_stall_ = std::max(longest_stall_, std::min(late, kSecond));
   is_starved_ = stalled_share_ > (is_starved_ ? kWellBelow : kStarvedAbove);
   awake_for_ = stall < kLongestStall ? awake_for_ + elapsed : 0;
   const Micros write_took = std::min(writing_for, awake_for_);

@@ -14,9 +14,12 @@ class SelfCheck {
   [[nodiscard]] Ailment ailment() const;
   // It is far from ailing. Where all are held back alike, the first to notice thus finds no other that is well.
   [[nodiscard]] bool is_well() const;
+  // The longest of late, fading.
+  [[nodiscard]] Micros longest_stall() const { return longest_stall_; }
 
  private:
   double stalled_share_ = 0;  // of the last second or so
+  Micros longest_stall_ = 0;
   bool is_starved_ = false;
   Micros awake_for_ = 0;  // since the last stall
   Micros since_slow_write_ = kNever / 2;
