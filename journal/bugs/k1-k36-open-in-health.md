@@ -14,7 +14,7 @@ The end of this page tells what has become of K26, K27, K30 and K31 since.
 | K1, K2 | Two runs in a network namespace with an MTU of 1,500 and a 2.5 s pause of the leader, on 8 cores of a busy machine, with no slow disk. With 60 agents, 4,000 changes a second and 400 Mbit/s there was one election and no false alarm. With 150 agents, 8,000 changes and 300 Mbit/s there was still one election, but 354 links were falsely accused, and the median wait was 20 s. No chain was revoked. | K1 did not show, so there was nothing to trace. The second run looks like K2, but whether the link or the processors were short is not known. No fix was tried. A test would take a minute and starve those beside it. |
 | K23, K24 | Their tests are in `tests/agent/busy_agent_test.cpp`. | No fix was tried for K23. K24 is [mended](../many-agents.md#tables). |
 | K25 | `Verdicts.K25…` in `health_test` lets the other agents in over 2.5 s, with no real handshakes. A dead node whose witness is heard from the start fails only after the last of them. | No verdict is final during the roll call, so that no chain is revoked while its other places are only unheard. [The line is now faster](../many-agents.md#handshakes), but that rule stands. |
-| K49 | `tests/known/test_open_networks.py` has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
+| K49 | Its test has 200 watchers on a link of 2 Mbit/s. The second put took over 2 s in three runs of three. With `pfifo_fast` on the same link, all five puts were in time. | A controller does not know its link's speed. No fix was tried. |
 | K46 | `OpenUpgrades` in `agent_test` shows the wait and the misses. | The lost cycles were 0.2.0's own, and the wait is the rule that nothing new is logged until an upgrade ends. The misses after a move to an earlier phase are still not traced. |
 
 **In 0.5.0.** K46 has ended, since no cluster [runs by the rules of 0.2.0](../converter.md) any more. Its tests are gone.
@@ -36,7 +36,7 @@ A controller that reaches no other cannot tell at all. The tests are in `Offers`
 **K26 and K27 are limits of any system,** and promise 6 assumes both away. With one follower stopped, no decision can be saved on a majority faster than the other follower runs, and acting before it is saved breaks promises 1 and 3.
 While all witnesses stand still or their reports are lost, a dead node and a live one send the controllers the same nothing, and revoking on that breaks promise 4. Their scenes are now in `tests/e2e/test_starved_hosts.py`, which demands the right outcome once the hosts run again.
 
-**K49 stays open.** A fixed window for all streams' unacknowledged bytes would end it, but would slow distant watchers and those that delay their acknowledgements. The window would have to follow the queueing delay. That was not built.
+**K49** has since [been mended](k49-streams-crowd-out-the-log.md).
 
 **K23 in 0.5.0.** A flood no longer fills an agent's socket ([K5](k5-k6-open-guards.md)), and [too many real frames](../carry-limit.md#an-agent-that-falls-behind-anyway) are shed by priority. The marked test, with simulated frames, still fails.
 It would pass if the neighbours called their links to the busy agent `degraded`, but that blames sound cables. It needs a condition for a node that is too slow, which was not built.

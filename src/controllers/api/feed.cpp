@@ -16,6 +16,12 @@ constexpr std::size_t kRecentBytes = 16 << 20;
 constexpr std::size_t kRoundBytes = 3 << 20;
 constexpr std::size_t kWriteCostBytes = 64 << 10;
 constexpr Micros kRoundPause = 500;
+// The log and the answers may wait behind the streams in the queue of this host's link. So no round begins while that
+// holds more of them than this. The first round after such a wait, or after a quiet time, is one write, and they grow
+// from there.
+constexpr std::size_t kMostBacklog = 8 << 10;
+constexpr std::size_t kFirstRoundBytes = kWriteCostBytes;
+constexpr Micros kQuietAfter = 100 * kMillisecond;
 constexpr std::size_t kMaxWatchers = 10'000;
 // For all watchers together. One that does not read keeps its last piece of the history in memory.
 constexpr std::size_t kCatchUpEvents = 10 * kMaxWatchers;
@@ -48,6 +54,7 @@ void Feed::watch(Call& call, Revision after, Revision revision) {
                            });
   executor()->post([this, watcher, revision] {
     watcher->era = era_;
+    watcher->exchange.count_in(backlog_);
     watcher->exchange.begin({200, bookmark(watcher->cursor), "application/x-ndjson", {{"Cache-Control", "no-store"}}},
                             when_sent(watcher));
     if (std::exchange(live_, true)) return;
@@ -95,11 +102,16 @@ void Feed::serve(WatcherPtr watcher) {
 
 // Watchers share their threads with requests, which would wait behind a thousand writes that were started at once.
 void Feed::deal() {
-  for (; !due_.empty() && dealt_bytes_ < kRoundBytes; due_.pop_front()) {
+  const Micros now = monotonic_now();
+  const bool is_link_full = *backlog_ > kMostBacklog;
+  if (is_link_full || now - round_ended_us_ > kQuietAfter) round_bytes_ = kFirstRoundBytes;
+  for (; !is_link_full && !due_.empty() && dealt_bytes_ < round_bytes_; due_.pop_front()) {
     dealt_bytes_ += kWriteCostBytes + bring_up(std::move(due_.front()));
   }
-  dealing_ = dealt_bytes_ >= kRoundBytes;
+  dealing_ = is_link_full || dealt_bytes_ >= round_bytes_;
   if (!dealing_) return;
+  if (!is_link_full) round_bytes_ = std::min(round_bytes_ + round_bytes_ / 2, kRoundBytes);
+  round_ended_us_ = now;
   dealt_bytes_ = 0;
   executor()->post_after(kRoundPause, [this] { deal(); });
 }

@@ -72,6 +72,9 @@ class Feed {
   std::vector<WatcherPtr> idle_;
   std::deque<WatcherPtr> due_;  // behind the head, and waiting for their turn
   std::size_t dealt_bytes_ = 0;
+  std::size_t round_bytes_ = 0;
+  Micros round_ended_us_ = -kNever;
+  const http::Backlog backlog_ = std::make_shared<std::atomic<std::size_t>>(0);
   bool dealing_ = false;  // the next round is on a timer
 };
 

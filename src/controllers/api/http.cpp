@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <linux/pkt_sched.h>
+#include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
@@ -40,6 +41,10 @@ constexpr Micros kLookForClientEvery = 100 * kMillisecond;
 // Otherwise the kernel takes megabytes for each client that does not read. Thousands of those use up its memory for
 // TCP, which stalls every other connection of the machine.
 constexpr int kMostUnsentBytes = 32 << 10;
+// The kernel keeps one connection from filling the link's queue, so only many together should count for much.
+constexpr std::size_t kMostCountedBacklog = 4 << 10;
+constexpr Micros kFirstLookAtBacklog = 300;
+constexpr Micros kLookAtBacklogEvery = 10 * kMillisecond;
 
 // What a listener's connections have in common.
 struct Site {
@@ -76,7 +81,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : site_(std::move(site)), loop_(std::move(loop)), socket_(std::move(socket)), timer_(socket_.get_executor()) {
     ++site_->connections;
   }
-  ~Connection() { --site_->connections; }
+  ~Connection() {
+    --site_->connections;
+    if (backlog_) *backlog_ -= counted_bytes_;
+  }
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -152,7 +160,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send(std::vector<Piece> pieces, Executor::Task sent) {
     head_.clear();
     write_chunk(std::move(pieces), std::move(sent));
+    if (backlog_ && !std::exchange(watches_backlog_, true)) look_at_backlog_after(kFirstLookAtBacklog);
   }
+
+  void count_in(Backlog backlog) { backlog_ = std::move(backlog); }
 
   void end() {
     set_priority(TC_PRIO_BESTEFFORT);
@@ -165,6 +176,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // When this host's link is full, streams and long lists give way to the log, the agents and short answers.
   void set_priority(int priority) {
     setsockopt(socket_.native_handle(), SOL_SOCKET, SO_PRIORITY, &priority, sizeof priority);
+  }
+
+  // A packet is charged to its socket until the network card has sent it.
+  void look_at_backlog_after(Micros delay) {
+    loop_->post_after(delay, [weak = weak_from_this(), delay] {
+      const auto self = weak.lock();
+      if (!self) return;
+      std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+      socklen_t size = sizeof memory;
+      getsockopt(self->socket_.native_handle(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+      const std::size_t bytes = std::min<std::size_t>(memory[SK_MEMINFO_WMEM_ALLOC], kMostCountedBacklog);
+      *self->backlog_ += bytes - std::exchange(self->counted_bytes_, bytes);
+      self->watches_backlog_ = bytes > 0;
+      if (bytes > 0) self->look_at_backlog_after(std::min(2 * delay, kLookAtBacklogEvery));
+    });
   }
 
   void next_request() {
@@ -408,6 +434,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reporting_ = false;  // a report is being written, so the answer has to wait
   Executor::Task after_report_;
 
+  Backlog backlog_;
+  std::size_t counted_bytes_ = 0;
+  bool watches_backlog_ = false;
+
   std::string head_;
   std::string body_;
   std::vector<Piece> pieces_;
@@ -451,6 +481,10 @@ void Exchange::send(std::vector<Piece> pieces, Executor::Task sent) const {
   on_connection([pieces = std::move(pieces), sent = std::move(sent)](Connection& to) mutable {
     to.send(std::move(pieces), std::move(sent));
   });
+}
+
+void Exchange::count_in(Backlog backlog) const {
+  on_connection([backlog = std::move(backlog)](Connection& to) { to.count_in(backlog); });
 }
 
 void Exchange::end() const {

@@ -53,6 +53,10 @@ struct Welcome {
 
 using Verdict = std::variant<Welcome, Response>;
 
+// The memory of the packets that some answers have had waiting for this host's link, for longer than a free link
+// takes. It leaves out what is on its way, and what a client has no room for. No answer counts for more than 4 KiB.
+using Backlog = std::shared_ptr<std::atomic<std::size_t>>;
+
 class Connection;
 
 // The way to answer one request, from any thread. It does nothing once the client or the server has gone.
@@ -72,6 +76,8 @@ class Exchange {
   void begin(Response start, Executor::Task sent) const;
   void send(std::vector<Piece> pieces, Executor::Task sent) const;
   void end() const;
+  // From now on, what is sent counts in it.
+  void count_in(Backlog backlog) const;
   // In place of end(): closes the connection, so that the client sees that the answer is not whole.
   void break_off() const;
 

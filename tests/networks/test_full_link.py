@@ -1,11 +1,15 @@
-"""Open bugs that need a network of their own. The test moves into a namespace, which has only its loopback."""
+"""A controller whose link is full. The test moves into a namespace, which has only its loopback."""
 import ctypes
 import http.client
 import os
 import subprocess
+import sys
+import unittest
+from pathlib import Path
 
-import harness
-from known import demand, expected_failure
+sys.path.insert(0, str(Path(__file__).parents[1] / "e2e"))
+
+import harness  # noqa: E402
 
 CLONE_NEWNET = 0x40000000
 WATCHERS = 200
@@ -15,9 +19,9 @@ def shell(command):
     subprocess.run(command.split(), check=True)
 
 
-class OpenNetworks(harness.TestCase):
-    @expected_failure("K49", by_chance=True)
-    def test_event_streams_do_not_crowd_out_the_log_where_the_queue_knows_no_priorities(self):
+@unittest.skipIf(harness.SANITIZED, "it holds real time against a limit")
+class FullLink(harness.TestCase):
+    def test_k49_event_streams_do_not_crowd_out_the_log_where_the_queue_knows_no_priorities(self):
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
             self.skipTest(f"this user may not make network namespaces: {os.strerror(ctypes.get_errno())}")
         shell("ip link set lo up mtu 1500")
@@ -36,6 +40,6 @@ class OpenNetworks(harness.TestCase):
                     status = cluster.request("PUT", f"/v1/chains/c{number}", spec, leader, timeout=2).status
                 except (OSError, http.client.HTTPException) as error:
                     status = error
-                demand(status == 200, f"put {number} got {status}")
+                self.assertEqual(status, 200, f"put {number}")
         finally:
             shell("tc qdisc del dev lo root")
