@@ -1,6 +1,8 @@
 #include "net/connection.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <deque>
 
 #include "base/error.h"
@@ -102,6 +104,24 @@ TEST_F(Connections, CarryFramesWholeAndInOrder) {
 TEST_F(Connections, CarryFramesOverTls) {
   join(controller(), controller(), Channel::replica);
   expect_frames_in_order();
+}
+
+TEST_F(Connections, K27AskTheKernelToSendALostPacketAgainSoon) {
+  constexpr int kTcpRtoMinUs = 45;
+  join(with_secret("a"), with_secret("b"), Channel::replica);
+  int ends = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator("/proc/self/fd")) {
+    const auto option = [socket = std::stoi(entry.path().filename())](int name) {
+      int value = 0;
+      socklen_t size = sizeof value;
+      return getsockopt(socket, IPPROTO_TCP, name, &value, &size) == 0 ? std::optional(value) : std::nullopt;
+    };
+    if (option(TCP_KEEPIDLE) != 1) continue;
+    ++ends;
+    EXPECT_EQ(option(TCP_THIN_LINEAR_TIMEOUTS), 1);
+    EXPECT_LE(option(kTcpRtoMinUs).value_or(0), 20 * kMillisecond);
+  }
+  EXPECT_EQ(ends, 2);
 }
 
 TEST_F(Connections, CarryNoFrameOfARevokedKey) {

@@ -23,6 +23,11 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+// TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack.
+constexpr int kTcpRtoMinUs = 45;
+constexpr int kTcpDelackMaxUs = 46;
+constexpr int kSendAgainAfterUs = 20 * kMillisecond;  // beyond the round trip
+
 constexpr std::size_t kLengthBytes = 4;
 // In a length, it marks a controller's list of revoked keys. So an agent, or a controller that has lost its ledger,
 // knows of them as soon as it has reached one controller that does.
@@ -109,6 +114,11 @@ void TcpConnection::tune(Channel channel) {
     setsockopt(socket_.native_handle(), level, option, &value, sizeof value);
   };
   set(IPPROTO_TCP, TCP_NODELAY, 1);
+  // A repair takes about ten messages in a row, and by default each one that is lost waits for 200 ms, then 400, and so
+  // on. Linux before 6.15 knows only the first of these options.
+  set(IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+  set(IPPROTO_TCP, kTcpRtoMinUs, kSendAgainAfterUs);
+  set(IPPROTO_TCP, kTcpDelackMaxUs, kSendAgainAfterUs);
   // When this host's link is full, the log and the verdicts overtake the agents' tables and the clients' answers.
   if (channel == Channel::replica || channel == Channel::control) set(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
   // Without these, a host that lost power leaves its connections open for many minutes.
