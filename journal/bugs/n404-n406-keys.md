@@ -16,6 +16,10 @@ Dates have whole seconds, and a tie counts as a miss.
 
 **An agent whose first node has changed** has another name, and was not recognised. `GET /v1/certificates` now gives each certificate's nodes. If the revoked key is not in use, any certificate that shares a node with it counts as its holder's.
 
-**Cannot be fixed.** If no controller has a connection from the holder, nobody knows which key it has, and the answer says so.
+**An agent that is switched off.** This page said that nobody could know its key. But since [K6](k6-revoked-agent.md) the ledger has the key with which each node was last served.
+`GET /v1/certificates` now lists those that are not connected, and the command says whether the holder last used the revoked key, or names the other. It exits with 0 either way, since the ledger has no dates to tell a newer key from an older one,
+and the manual has operators revoke such an agent's files one after another. The test is `test_n406_revoking_tells_which_key_an_agent_had_that_is_switched_off`.
+
+**What is left.** The ledger has no keys of controllers, so for one that is switched off the answer is still that nothing is known. Nor can anybody know of a key that was copied to a machine after its last connection.
 
 **Tests.** In `test_certificates.py`.

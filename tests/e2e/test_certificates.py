@@ -205,6 +205,20 @@ class Certificates(Machines):
         missed = self.cli("certificate", "revoke", unused / "agent-all/cert.pem", expect=1)
         self.assertIn(f"certificate revoke {key[:8]}", missed.stderr)
 
+    def test_n406_revoking_tells_which_key_an_agent_had_that_is_switched_off(self):
+        run("init", "--data-dir", self.data(0), "--plant", self.plant)
+        self.boot(0, 1, 2)
+        agent = self.agent("all")
+        self.admit("first")
+        key = wait_for(lambda: dict(self.in_use(0, "key_sha256")).get("agent-cell"), "the agent")
+        agent.kill()
+        wait_for(lambda: "agent-cell" not in dict(self.in_use(0, "issuer")), "the agent to be gone")
+        unused = shutil.copytree(self.certs, self.folder / "not-copied")
+        run("certs", "--dir", unused, "--renew")
+        self.assertIn(f"NOT shut out: it last used the key {key[:16]}",
+                      self.cli("certificate", "revoke", unused / "agent-all/cert.pem").stdout)
+        self.assertIn("last used this key", self.cli("certificate", "revoke", self.certs / "agent-all/cert.pem").stdout)
+
     def test_revoking_the_old_key_after_a_renewal_says_that_the_new_one_works_on(self):
         self.found()
         old = shutil.copy(self.certs / "agent-all/cert.pem", self.folder / "old.pem")

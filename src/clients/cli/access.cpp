@@ -139,6 +139,31 @@ net::Certificate find_certificate(std::vector<net::Certificate> in_use, const st
 
 std::string short_key(const net::Certificate& certificate) { return certificate.key_sha256.substr(0, kShortHash); }
 
+// With which its nodes were last served, by agents that have no connection to the controller that is asked.
+std::vector<std::string> last_keys_of(client::Client& client, const net::Certificate& certificate) {
+  const auto is_its_own = [&](const json::value& node) {
+    return std::ranges::count(certificate.nodes, std::string_view(node.as_string())) > 0;
+  };
+  std::vector<std::string> keys;
+  const json::value reply = client::get(client, "/v1/certificates");
+  for (const json::value& one : list_of(reply, "absent")) {
+    if (std::ranges::any_of(list_of(one, "nodes"), is_its_own)) keys.push_back(text_of(one, "key"));
+  }
+  return keys;
+}
+
+std::string effect_on_absent(std::vector<std::string> last_keys, const std::string& revoked) {
+  if (last_keys.empty())
+    return "No controller has a connection from it, so whether it holds this key or another is not known.";
+  std::erase(last_keys, revoked);
+  if (last_keys.empty())
+    return "It is not connected, and last used this key. So it is shut out, unless it has been given another since.";
+  return fmt::format(
+      "It is not connected, and is NOT shut out: it last used the key {}. To shut it out, revoke the file with that "
+      "key too.",
+      last_keys.front());
+}
+
 // The key is revoked whatever is in use, since it may have been stolen. But the operator usually means to shut its
 // holder out, so it is a success only if that has no other key in use, or has been renewed since.
 int revoke(client::Client& client, const Arguments& arguments) {
@@ -146,6 +171,7 @@ int revoke(client::Client& client, const Arguments& arguments) {
   std::vector<net::Certificate> others = certificates_in_use(settings_of(arguments));
   const net::Certificate found = find_certificate(others, given);
   if (found.name == found.issuer) throw InputError("that is an authority; replace it with `certs --add-authority`");
+  const std::vector<std::string> last_keys = last_keys_of(client, found);
   json::object body{{"name", found.name}, {"key_sha256", found.key_sha256}};
   change(client, "POST", "/v1/certificates/revoked", body);
 
@@ -162,13 +188,14 @@ int revoke(client::Client& client, const Arguments& arguments) {
     body["was_in_use"] = was_in_use;
     json::array& keys = body["other_keys_in_use"].emplace_array();
     for (const net::Certificate& other : others) keys.emplace_back(other.key_sha256);
+    body["last_keys"] = json::array(last_keys.begin(), last_keys.end());
     print_json(body);
   } else if (!has_missed) {
     const std::string effect =
         !others.empty() ? fmt::format("It goes on working with its newer key {}.", short_key(others.front()))
         : was_in_use ? "Its connections end within a second. No controller has seen a newer key of it, so it is shut "
                        "out unless it shows one at once."
-                     : "No controller has a connection from it, so whether it holds this key or another is not known.";
+                     : effect_on_absent(last_keys, short_key(found));
     say("Revoked {} (key {}). {}", found.name, short_key(found), effect);
   }
   if (!has_missed) return kOk;

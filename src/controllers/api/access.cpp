@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <algorithm>
+#include <map>
 
 #include "api/json.h"
 #include "api/routes.h"
@@ -59,6 +60,19 @@ void answer_confirmation(Call& call, const std::string& name, Revision revision)
   });
 }
 
+// The valid keys with which agents last registered their nodes, and that are not connected.
+std::map<ledger::ShortKey, std::vector<std::string>> absent_keys(const ledger::Tables& tables,
+                                                                 const std::vector<net::Certificate>& connected) {
+  std::map<ledger::ShortKey, std::vector<std::string>> nodes;
+  for (NodeIndex node = 0; node < tables.plant->nodes().size(); ++node) {
+    const ledger::ShortKey key = tables.agent_key(node);
+    if (key != 0 && tables.plant->has_part(node_part(node)) && !tables.access->has_revoked(key))
+      nodes[key].push_back(tables.plant->nodes()[node].id);
+  }
+  for (const net::Certificate& one : connected) nodes.erase(ledger::short_key(one.key_sha256));
+  return nodes;
+}
+
 }  // namespace
 
 void list_tokens(Call& call) {
@@ -99,20 +113,24 @@ void confirm_token(Call& call) {
 void delete_token(Call& call) { change(call, ledger::RevokeToken{token_name(call)}, "revoke token " + call.id); }
 
 void list_certificates(Call& call) {
-  const ledger::AccessPtr access = call.context.service.access();
-  call.answer(json([&](Object& out) {
-    out.objects("certificates", call.context.settings.certificates(), [](Object& entry, const net::Certificate& one) {
-      entry.add("name", one.name).add("key_sha256", one.key_sha256).add("issuer", one.issuer);
-      format::write_time(entry.key("valid_from"), one.not_before_us);
-      format::write_time(entry.key("expires"), one.not_after_us);
-      entry.list("nodes", one.nodes);
-    });
-    out.objects("revoked", access ? access->revoked : std::vector<ledger::RevokedKey>(),
-                [](Object& entry, const ledger::RevokedKey& key) {
-                  entry.add("name", key.name).add("key_sha256", key.sha256);
-                  format::write_stamp(entry.key("revoked"), key.revoked);
-                });
-  }));
+  call.with_ledger([](Call& call, const ledger::View& view) {
+    const std::vector<net::Certificate> connected = call.context.settings.certificates();
+    call.answer(json([&](Object& out) {
+      out.objects("certificates", connected, [](Object& entry, const net::Certificate& one) {
+        entry.add("name", one.name).add("key_sha256", one.key_sha256).add("issuer", one.issuer);
+        format::write_time(entry.key("valid_from"), one.not_before_us);
+        format::write_time(entry.key("expires"), one.not_after_us);
+        entry.list("nodes", one.nodes);
+      });
+      out.objects("absent", absent_keys(*view, connected), [](Object& entry, const auto& one) {
+        entry.add("key", fmt::format("{:016x}", one.first)).list("nodes", one.second);
+      });
+      out.objects("revoked", view->access->revoked, [](Object& entry, const ledger::RevokedKey& key) {
+        entry.add("name", key.name).add("key_sha256", key.sha256);
+        format::write_stamp(entry.key("revoked"), key.revoked);
+      });
+    }));
+  });
 }
 
 void post_revocation(Call& call) {

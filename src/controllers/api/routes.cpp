@@ -70,7 +70,7 @@ std::span<const Route> routes() {
       {"PUT",    "/v1/tokens/{id}",         put_token,        admin,  light, {}, kSmall},
       {"DELETE", "/v1/tokens/{id}",         delete_token,     admin,  light},
       {"POST",   "/v1/tokens/{id}/confirm", confirm_token,    admin,  light},
-      {"GET",    "/v1/certificates",        current<list_certificates>, read,  heavy},
+      {"GET",    "/v1/certificates",        list_certificates, read,  heavy},
       {"POST",   "/v1/certificates/revoked", post_revocation, admin,  light, {}, kSmall},
       {"GET",    "/v1/openapi.json",        get_openapi,      read,   light},
       {"GET",    "/metrics",                local<get_metrics>, read,   heavy},
