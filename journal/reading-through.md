@@ -39,7 +39,7 @@ time: 1.3, 2.5 and 3.7 MB after 20, 40 and 60 runs. The soak test sends only sin
 ## Left as it is
 
 - Booking a grant costs its slots times its repeats, and the planner does not count that as effort. A job of 100 periods on
-  a node of 4,096 lanes, with 20,000 slots and a standby, held it for 0.7 to 2.3 s. With real lane counts it cannot arise.
+  a node of 4,096 lanes, with 20,000 slots and a standby, held it for 0.7 to 2.3 s. [That has since been mended](bugs/u23-one-put-holds-a-planner.md).
 - Under TSan and overloaded, `bench` reported no race, but failed `answers_honoured`. For all 6 chains, a put that the client
   had given up took effect after the next request for that chain, once about 100 s later. Its outcome was unknown, so
   that is allowed, and `all_answered` fails in such a run anyway. The check stays strict; `docs/api.md` now warns of it.
