@@ -555,6 +555,53 @@ TEST_F(Controllers, ADryRunReservesNothing) {
   EXPECT_EQ(ledger().tables().revision, 0U);
 }
 
+class ControllersOfPassiveSwitches : public Controllers {
+ protected:
+  ControllersOfPassiveSwitches() : Controllers(std::make_shared<const Plant>(layout("old"))) {}
+
+  static Layout layout(const std::string& name) {
+    Layout all = small_layout();
+    all.name = name;
+    all.nodes[kSwitch].passive = true;
+    all.nodes[kSwitch].buffer_bytes = 2'000'000;
+    return all;
+  }
+  // With one probe fewer than a controller would choose by itself.
+  [[nodiscard]] Write change_to(const std::string& name) {
+    const auto set = std::get<ledger::SetPlant>(admission::change_plant(ledger().tables(), layout(name)));
+    ChosenProbes chosen = choose_probes(Plant(*set.layout));
+    chosen.ways.pop_back();
+    return {.command = {set}, .probes = std::make_shared<const ChosenProbes>(chosen)};
+  }
+};
+
+TEST_F(ControllersOfPassiveSwitches, N715TheProbesOfANewPlantTravelAheadOfIt) {
+  pass(kSecond);
+  const Write write = change_to("sent");
+  ask(1, write);
+  std::vector<replica::Member> told;
+  for (const auto& [to, bytes] : members[1]->poll(now).to_peers) {
+    const Envelope envelope = read_envelope(bytes).value();
+    const auto* probes = std::get_if<ChosenProbes>(&envelope.gossip);
+    if (probes != nullptr && probes->ways == write.probes->ways) told.push_back(to);
+  }
+  EXPECT_EQ(told, (std::vector<replica::Member>{0, 2}));
+}
+
+TEST_F(ControllersOfPassiveSwitches, N715NoneChoosesProbesThatHaveComeAheadOfTheirPlant) {
+  const std::size_t usual = probes_of(ledger().plant()).all().size();
+  Write write = change_to("received");
+  members[0]->on_peer(1, {ledger().tables().epoch, *std::exchange(write.probes, nullptr)}, now);
+  const auto apply = [&](const Write& change) {
+    const RequestId request = ask(1, change);
+    pass(50 * kMillisecond);
+    EXPECT_EQ(refusal(request), std::nullopt);
+    return probes_of(ledger().plant()).all().size();
+  };
+  EXPECT_EQ(apply(write), usual - 1);
+  EXPECT_EQ(apply({change_to("another").command}), usual);
+}
+
 class ControllersOfManyAgents : public Controllers {
  protected:
   static constexpr int kAgents = 4'000;

@@ -1,12 +1,16 @@
 #include "model/probes.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
 #include <algorithm>
 #include <bit>
 #include <boost/pending/disjoint_sets.hpp>
+#include <deque>
 #include <functional>
+#include <mutex>
 #include <queue>
 
+#include "base/codec.h"
 #include "base/sorted.h"
 #include "model/keep_alives.h"
 #include "model/timers.h"
@@ -268,10 +272,45 @@ class ProbeChoice {
   absl::flat_hash_set<Way> chosen_;
 };
 
+std::uint64_t digest_of(const Plant& plant) {
+  const std::string bytes = encode(plant.layout());
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+class ExpectedProbes {
+ public:
+  void add(ChosenProbes chosen) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(latest_, [&](const ChosenProbes& one) { return one.layout_digest == chosen.layout_digest; });
+    if (latest_.size() == kMost) latest_.pop_front();
+    latest_.push_back(std::move(chosen));
+  }
+
+  [[nodiscard]] std::optional<ChosenProbes> find(std::uint64_t layout_digest) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = std::ranges::find(latest_, layout_digest, &ChosenProbes::layout_digest);
+    return found != latest_.end() ? std::optional(*found) : std::nullopt;
+  }
+
+ private:
+  static constexpr std::size_t kMost = 8;  // each controller may be proposing a plant
+
+  std::mutex mutex_;
+  std::deque<ChosenProbes> latest_;
+};
+
+ExpectedProbes& expected_probes() {
+  static ExpectedProbes expected;
+  return expected;
+}
+
 }  // namespace
 
-Probes::Probes(const Plant& plant)
-    : by_node_(plant.nodes().size()), is_passed_(plant.part_bound()), stretches_by_node_(plant.nodes().size()) {
+Probes::Probes(const Plant& plant, std::vector<Way> chosen)
+    : all_(std::move(chosen)),
+      by_node_(plant.nodes().size()),
+      is_passed_(plant.part_bound()),
+      stretches_by_node_(plant.nodes().size()) {
   for (NodeIndex device = 0; device < plant.nodes().size(); ++device) {
     if (!plant.has_part(node_part(device))) continue;
     for (const NodeIndex host : plant.nodes()[device].hosts) {
@@ -281,20 +320,29 @@ Probes::Probes(const Plant& plant)
       }
     }
   }
-  const ProbeChoice choice(plant);
-  all_.assign(choice.chosen().begin(), choice.chosen().end());
-  std::ranges::sort(all_);
   for (const Way& way : all_) {
     for (const NodeIndex end : {plant.from(way.first), plant.to(way.last)}) by_node_[end].push_back(way);
     for (const PartIndex part : parts_between_ends(plant, links_of(plant, way))) is_passed_[part] = true;
   }
 }
 
+ChosenProbes choose_probes(const Plant& plant) {
+  const std::uint64_t digest = digest_of(plant);
+  if (std::optional<ChosenProbes> expected = expected_probes().find(digest)) return std::move(*expected);
+  const ProbeChoice choice(plant);
+  ChosenProbes chosen{digest, {choice.chosen().begin(), choice.chosen().end()}};
+  std::ranges::sort(chosen.ways);
+  return chosen;
+}
+
+void expect_probes(ChosenProbes chosen) { expected_probes().add(std::move(chosen)); }
+
 const Probes& probes_of(const Plant& plant) {
   static const Probes kNone;
   if (!plant.has_segments()) return kNone;
   const Trees& trees = plant.trees();
-  std::call_once(trees.has_probes_, [&] { trees.probes_ = std::make_shared<const Probes>(plant); });
+  std::call_once(trees.has_probes_,
+                 [&] { trees.probes_ = std::make_shared<const Probes>(plant, choose_probes(plant).ways); });
   return *trees.probes_;
 }
 

@@ -26,7 +26,8 @@ inline constexpr Duration kEchoCountsFor = 3 * kPingEvery;
 class Probes {
  public:
   Probes() = default;
-  explicit Probes(const Plant& plant);
+  // `chosen` is as in ChosenProbes.
+  Probes(const Plant& plant, std::vector<Way> chosen);
 
   // Each by its undirected name, ascending.
   [[nodiscard]] std::span<const Way> all() const { return all_; }
@@ -51,7 +52,19 @@ class Probes {
   std::vector<std::vector<Way>> stretches_by_node_;
 };
 
-// Chosen at the first call, and kept with the plant. Any thread may call it.
+// The choice takes seconds in a large plant, and no repair is made while the thread that applies the log is at it. So
+// another thread makes it before the plant is proposed.
+struct ChosenProbes {
+  std::uint64_t layout_digest = 0;
+  std::vector<Way> ways;  // by their undirected names, ascending
+  TAGS(layout_digest = 1, ways = 2);
+};
+
+ChosenProbes choose_probes(const Plant& plant);
+// This process remembers the last few, so that `probes_of` need not choose them again. Any thread may call it.
+void expect_probes(ChosenProbes chosen);
+
+// Chosen at the first call, unless they were expected, and kept with the plant. Any thread may call it.
 const Probes& probes_of(const Plant& plant);
 
 // The work of that choice, as the number of times that it looks at a link. It gives up soon after `most`.

@@ -10,6 +10,7 @@
 
 #include "job_pool/progress.h"
 #include "ledger/command.h"
+#include "model/probes.h"
 
 namespace hollowmere::admission {
 
@@ -46,7 +47,8 @@ struct Write {
   // The command's claim knows the request as release 0.5.0 did, which left some fields out. This one has all of them,
   // and takes its place from feature version 5 on.
   std::optional<ledger::Claim> whole_claim;
-  std::optional<ledger::Claim> former_claim;  // then tried second, since the key may have been stored earlier
+  std::optional<ledger::Claim> former_claim;   // then tried second, since the key may have been stored earlier
+  std::shared_ptr<const ChosenProbes> probes;  // may be null; those of a SetPlant's plant
 };
 
 struct Result {

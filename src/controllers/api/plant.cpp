@@ -163,9 +163,14 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
 
   void write(Call& call, Action action) {
     const bool can_race = std::holds_alternative<ledger::SetPlant>(action);
-    call.ask_anyway(
-        options_.write(std::move(action), [this] { return canonical(); }),
-        [self = shared_from_this(), can_race](Call& call, auto& reply) { self->conclude(call, reply, can_race); });
+    controller::Write request = options_.write(std::move(action), [this] { return canonical(); });
+    if (can_race) {
+      const Plant next(*after_);
+      if (next.has_segments()) request.probes = std::make_shared<const ChosenProbes>(choose_probes(next));
+    }
+    call.ask_anyway(std::move(request), [self = shared_from_this(), can_race](Call& call, auto& reply) {
+      self->conclude(call, reply, can_race);
+    });
   }
 
   void conclude(Call& call, const controller::Reply& reply, bool can_race) {

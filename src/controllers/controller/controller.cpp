@@ -123,6 +123,7 @@ class Controller::Parts final : private admission::Context {
     last_gossip_ = standing.now;
     std::visit(
         Overloaded{[&](Proposal& proposal) { proposer.on_proposal(std::move(proposal)); },
+                   [&](ChosenProbes& probes) { expect_probes(std::move(probes)); },
                    [&](FeatureOffer offer) { features.on_offer(from, offer, standing.now); },
                    [&](Fingerprint fingerprint) { agreement.on_peer(from, fingerprint); },
                    [&](health::PeerMessage& message) { monitor.on_peer(situation(), from, std::move(message)); },
@@ -149,6 +150,7 @@ class Controller::Parts final : private admission::Context {
     } else if (waiting >= settings.max_waiting) {
       reply(id, {make_refusal(Reason::busy, "too many requests are waiting at this controller; try again")});
     } else if (write != nullptr && !write->dry_run) {
+      if (write->probes) announce(*std::exchange(write->probes, nullptr));
       admissions.add(id, std::move(*write));
     } else {
       reads.add({id, std::move(request), standing.now});
@@ -281,6 +283,12 @@ class Controller::Parts final : private admission::Context {
     for (replica::Member member = 0; member < settings.members; ++member) {
       if (member != settings.self) out_.to_peers.emplace_back(member, bytes);
     }
+  }
+
+  // They travel ahead of their plant's entry. A controller that misses them chooses them itself.
+  void announce(const ChosenProbes& probes) {
+    if (standing.ledger && standing.tables().feature_version >= kChosenProbesVersion) send_to_all(probes);
+    expect_probes(probes);
   }
 
   // Adds the plant, and the revision if the reply has none.

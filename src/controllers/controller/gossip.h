@@ -12,6 +12,7 @@
 #include "controller/request.h"
 #include "delivery/messages.h"
 #include "health/peer_messages.h"
+#include "model/probes.h"
 
 namespace hollowmere::controller {
 
@@ -23,7 +24,9 @@ struct Proposal {
   TAGS(term = 1, batch = 2);
 };
 
-using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint>;
+inline constexpr std::uint32_t kChosenProbesVersion = 5;
+
+using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint, ChosenProbes>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger
