@@ -150,6 +150,19 @@ TEST_F(Controllers, N1934EachSavesThatAgainWhenItsWallClockHasBeenSet) {
   }
 }
 
+TEST_F(Controllers, U19OneSavesANewKeyOfAnAgentAtOnceAndKnowsItAfterARestart) {
+  pass(500 * kMillisecond);
+  const health::Ping ping{.relay_keys = {{kEdgeA, {1, 2}, now}}};
+  members[0]->on_peer(1, {ledger().tables().epoch, health::PeerMessage(ping)}, now);
+  const auto notes = members[0]->poll(now).notes;
+  ASSERT_TRUE(notes);
+  Controller restarted(Settings{.self = 0, .boot = 9}, decode<delivery::Checkpoint>(encode(*notes)));
+  const auto seed = std::make_shared<const std::string>(ledger::encode_tables(ledger().tables()));
+  restarted.on_notice(replica::Snapshot{1, 1, seed}, now);
+  ASSERT_EQ(restarted.notes()->relay_keys.size(), 1);
+  EXPECT_EQ(restarted.notes()->relay_keys[0].key.low, 2);
+}
+
 TEST_F(Controllers, OneThatHearsNoOtherDoesNotGoOnNamingItsLastLeader) {
   const auto leader_after = [&](Micros deaf_us) {
     now += deaf_us;

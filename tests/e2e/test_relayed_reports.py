@@ -39,6 +39,18 @@ class RelayedReports(harness.TestCase):
         self.assertEqual(self.cluster.status("c")["state"], "running")
         self.assertEqual(self.cluster.get("/v1/nodes/edge-1")["condition"], "unreachable")
 
+    def test_nor_by_a_controller_that_has_restarted_since(self):
+        time.sleep(1.5)  # it saves new keys once a second
+        for node in ("sw-1", "edge-1"):
+            self.tell(node, "cut")
+        self.cluster.kill(self.cluster.controller(0))
+        self.cluster.restart(self.cluster.controller(0))
+        wait_for(lambda: self.cluster.get("/v1/nodes/edge-1")["condition"] == "unreachable", "the roll call's end")
+        self.tell("sw-2", "silence", links=["edge-1:sw-2"])
+        time.sleep(2.5)
+        self.assertEqual(self.cluster.status("c")["state"], "running")
+        self.assertEqual(self.cluster.get("/v1/nodes/edge-1")["condition"], "unreachable")
+
     def test_a_silent_link_fails_in_time_though_both_ends_have_lost_the_controllers(self):
         self.check_that_it_fails_in_time("edge-1:sw-1", ["sw-1", "edge-1"])
 

@@ -413,6 +413,7 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
 
 TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
   const protocol::RelayKey key{1, 2};
+  evidence.demand_proofs(true);
   evidence.hear(plant, edge(0) + 1, {.plant_us = micros(now), .links = {.nodes = {edge(0)}, .relay_key = key}}, now);
   out_of_touch.insert(edge(0));
   pass(200ms);
@@ -430,6 +431,14 @@ TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
   ++report.at_us;  // a forgery with the true report's proof neither counts nor pushes that one out
   report.silent_for_us = 0;
   EXPECT_EQ(believed(report), 7);
+}
+
+TEST_F(Verdicts, U19NorIsOneBelievedWhoseWitnessHasNoKnownKey) {
+  evidence = {};
+  evidence.demand_proofs(true);
+  const protocol::RelayedReport report{.witness = edge(0), .link = edge_link(0), .at_us = micros(now)};
+  evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {.nodes = {sw(0)}, .relayed = {report}}}, now);
+  EXPECT_EQ(evidence.of(edge(0)).relayed_on(edge_link(0), {}, now), nullptr);
 }
 
 TEST_F(Verdicts, AnAgentThatWasHeardOnlyByRelayIsNotGivenUpWhileOthersStillGetIn) {

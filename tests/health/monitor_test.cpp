@@ -59,6 +59,22 @@ TEST_F(Offers, AFollowerThatLagsMakesNoneUntilItHasCaughtUp) {
   EXPECT_EQ(ask(1).offer, Offer::follower);
 }
 
+TEST_F(Offers, U19AControllerLearnsTheNewestKeyOfAnAgentThatOnlyAnotherHasHeard) {
+  const auto hear = [&](replica::Member member, const protocol::RelayKey& key) {
+    const Micros plant_us = micros(*clocks.at(member).read(now));
+    monitors.at(member).on_heartbeat(at(member), key.low,
+                                     {.plant_us = plant_us, .links = {.nodes = {edge}, .relay_key = key}});
+    mute = {true, true};
+    pass(50ms);
+    mute = {};
+  };
+  hear(0, {1, 1});
+  hear(1, {2, 2});
+  ASSERT_EQ(monitors[0].relay_keys().of(edge)->low, 1);
+  pass(400ms);
+  for (const Monitor& monitor : monitors) EXPECT_EQ(monitor.relay_keys().of(edge)->low, 2);
+}
+
 TEST_F(Offers, NorDoesOneThatIsCutOffFromTheLeaderInEitherDirection) {
   for (bool& cut : mute) {
     cut = true;

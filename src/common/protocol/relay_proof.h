@@ -12,6 +12,14 @@ namespace hollowmere::protocol {
 // An agent of an earlier version drops the proof from a report that it passes on.
 inline constexpr std::uint32_t kRelayProofVersion = 5;
 
+// As controllers keep it, and tell it to each other.
+struct NodesRelayKey {
+  NodeIndex node = 0;
+  RelayKey key;
+  Micros heard_us = 0;  // when its agent last gave it
+  TAGS(node = 1, key = 2, heard_us = 3);
+};
+
 // The first 64 bits of an HMAC-SHA256 of all the report's other fields.
 std::uint64_t proof_of(RelayedReport report, const RelayKey& key);
 

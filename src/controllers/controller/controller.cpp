@@ -52,6 +52,7 @@ class Controller::Parts final : private admission::Context {
                     [this] { return monitor.awaits_agents(host_time(standing.now)); }},
                    {notes.epoch, std::move(notes.records)}) {
     if (notes.reached_us && is_instant(*notes.reached_us)) standing.clock.note_reached(plant_time(*notes.reached_us));
+    for (const protocol::NodesRelayKey& key : notes.relay_keys) monitor.relay_keys().learn(key);
   }
 
   void on_role(const replica::Role& role) {
@@ -171,6 +172,7 @@ class Controller::Parts final : private admission::Context {
       admissions.work();
       if (standing.serving()) reads.work();
       watch_wall_lead();
+      save_new_keys();
       out_.notes = notes_of(deliveries.poll(standing.tables(), standing.serving(), standing.now, standing.plant_now()));
       inquiries.poll(standing.now);
       free_drained();
@@ -204,6 +206,13 @@ class Controller::Parts final : private admission::Context {
     if (lead_us && (!last_us || std::abs(*lead_us - *last_us) >= kLeastWallStep)) deliveries.save_soon();
   }
 
+  // Thousands of agents may bring theirs at once.
+  void save_new_keys() {
+    if (standing.now < next_keys_ || !monitor.relay_keys().take_news()) return;
+    next_keys_ = standing.now + kSecond;
+    deliveries.save_soon();
+  }
+
   [[nodiscard]] std::shared_ptr<const delivery::Checkpoint> notes_of(
       std::shared_ptr<delivery::Checkpoint> counts) const {
     if (!counts) return nullptr;
@@ -211,6 +220,7 @@ class Controller::Parts final : private admission::Context {
     counts->alarm_raised_us = monitor.learned().raised_us;
     counts->wall_lead_us = monitor.wall_lead_us();
     counts->cluster = cluster_id;
+    counts->relay_keys = monitor.relay_keys().all();
     const std::optional<PlantTime> reached = standing.clock.reached(host_time(standing.now));
     if (reached && standing.tables().feature_version >= protocol::TimeMark::kVersion)
       counts->reached_us = micros(*reached);
@@ -511,6 +521,7 @@ class Controller::Parts final : private admission::Context {
   Micros next_chores_ = 0;
   Micros next_weighing_ = 0;
   Micros last_gossip_ = kNever;
+  Micros next_keys_ = -kNever;
   bool freeing_ = false;
   bool has_retimed_ = false;
   std::optional<Micros> wall_lead_us_;  // at the last poll

@@ -8,6 +8,7 @@
 #include "base/tags.h"
 #include "model/delivery.h"
 #include "model/plant.h"
+#include "protocol/relay_proof.h"
 
 namespace hollowmere::delivery {
 
@@ -39,9 +40,10 @@ struct Checkpoint {
   Micros alarm_raised_us = 0;
   std::optional<Micros> wall_lead_us;  // and this, from health::WallClocks
   std::uint64_t cluster = 0;
-  std::optional<Micros> reached_us;  // and this, from health::PlantClock::reached
+  std::optional<Micros> reached_us;                 // and this, from health::PlantClock::reached
+  std::vector<protocol::NodesRelayKey> relay_keys;  // and these, from health::RelayKeys
   TAGS(epoch = 1, records = 2, alarm_delay_us = 3, alarm_raised_us = 4, wall_lead_us = 20, cluster = 30,
-       reached_us = 40);
+       reached_us = 40, relay_keys = 60);
 };
 
 // The rows of each process.

@@ -88,6 +88,12 @@ Condition condition_after(Duration silence) {
   return silence >= timers::kDownAfter ? Condition::down : Condition::suspect;
 }
 
+void Evidence::forget() {
+  RelayKeys keys = std::move(relay_keys_);
+  *this = {};
+  relay_keys_ = std::move(keys);
+}
+
 std::optional<PlantTime> Evidence::absent_at(NodeIndex node) const {
   const PlantTime read_until = newest_word_ - timers::kOverdueAfter;
   return is_informed() && of(node).sent() < read_until ? std::optional(read_until) : std::nullopt;
@@ -141,7 +147,8 @@ void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now
   // Each neighbour repeats it, and one copy is enough to check.
   const auto known = std::ranges::find_if(last.relayed, is_alike);
   if (known != last.relayed.end() && known->at_us >= report.at_us) return;
-  if (last.relay_key && report.proof != proof_of(report, *last.relay_key)) return;
+  const protocol::RelayKey* key = relay_keys_.of(report.witness);
+  if (demands_proofs_ && (key == nullptr || report.proof != proof_of(report, *key))) return;
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
     return is_alike(old) || now - plant_time(old.at_us) >= timers::kLease;
   });
@@ -203,7 +210,7 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     last.node = node;
     last.read_at = now;
     last.relayed.clear();
-    last.relay_key = heartbeat.links.relay_key;
+    if (heartbeat.links.relay_key) relay_keys_.hear({node, *heartbeat.links.relay_key, sent_us});
     last.is_behind = heartbeat.links.is_behind;
     last.boot = boot;
     last.local_us = heartbeat.local_us;

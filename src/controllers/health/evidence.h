@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/clocks.h"
+#include "health/relay_keys.h"
 #include "model/health.h"
 #include "model/timers.h"
 #include "protocol/management.h"
@@ -27,7 +28,6 @@ struct Testimony {
   bool is_behind = false;   // its host is short of processor time
   PlantTime read_at;
   std::vector<protocol::RelayedReport> relayed;  // what it has said since, by way of other agents
-  std::optional<protocol::RelayKey> relay_key;   // that must prove those
   Micros restarted_us =
       -kNever;  // its agent's last process had ended by then, if this one came within that one's lease
 
@@ -58,6 +58,13 @@ inline bool may_be_stall(const Testimony& one, const Testimony& other, Duration 
 // All that one controller has heard from the agents, directly or through another.
 class Evidence {
  public:
+  // Of all but the keys, which depend on no time and no history.
+  void forget();
+  [[nodiscard]] RelayKeys& relay_keys() { return relay_keys_; }
+  [[nodiscard]] const RelayKeys& relay_keys() const { return relay_keys_; }
+  // Until all agents make proofs and pass them on, a relayed report is taken on trust.
+  void demand_proofs(bool of_all) { demands_proofs_ = of_all; }
+
   // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
 
@@ -128,6 +135,8 @@ class Evidence {
   absl::flat_hash_set<NodeIndex> reporters_;
   std::vector<Duration> ended_silences_;
   Testimony nothing_;
+  RelayKeys relay_keys_;
+  bool demands_proofs_ = false;
 };
 
 }  // namespace hollowmere::health

@@ -70,6 +70,7 @@ void Monitor::watch_clock(HostTime now) {
 void Monitor::hear(const Situation& at, std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
   if (!clock_.is_sure()) return;
   const PlantTime now = *clock_.read(at.now);
+  evidence_.demand_proofs(at.tables->feature_version >= protocol::kRelayProofVersion);
   if (evidence_.hear(*at.tables->plant, boot, heartbeat, now)) note_news(at, heartbeat.links.reports);
   for (const Duration silence : evidence_.take_ended_silences()) alarm_delay_.learn(silence, now);
 }
@@ -139,6 +140,7 @@ void Monitor::on_peer(const Situation& at, replica::Member from, PeerMessage mes
   }
   const Ping& ping = std::get<Ping>(message);
   peers_[from] = {ping.sender, at.now, ping.local_us, at.now};
+  for (const protocol::NodesRelayKey& key : ping.relay_keys) relay_keys().learn(key);
   pong(at, from);
 }
 
@@ -203,7 +205,7 @@ void Monitor::work(const Situation& at) {
   if (now) {
     const Duration gap = *now - std::exchange(last_work_, now).value_or(plant_time(-kNever));
     // What was heard would lie in the future.
-    if (gap < -timers::kHeartbeatEvery) evidence_ = {};
+    if (gap < -timers::kHeartbeatEvery) evidence_.forget();
     if (std::chrono::abs(gap) > 2 * timers::kHeartbeatEvery || is_deaf_leader(at)) evidence_.call_roll(*now);
     if (gap >= timers::kOverdueAfter && at.tables->chains.size() > 0) back_at_ = at.now;
     alarms_.drop_settled(*at.tables, evidence_, *now);
@@ -217,9 +219,11 @@ void Monitor::work(const Situation& at) {
   const bool ping = at.now >= next_ping_;
   if (ping) next_ping_ = at.now + timers::kHeartbeatEvery - (at.now - next_ping_) % timers::kHeartbeatEvery;
   first_ping_ = std::min(first_ping_, at.now);
+  std::vector<protocol::NodesRelayKey> keys;
+  if (ping && now) keys = relay_keys().next_older_than(micros(*now - timers::kOverdueAfter));
   for (replica::Member member = 0; member < peers_.size(); ++member) {
     if (member == self_) continue;
-    if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at)});
+    if (ping) out_.to_peers.emplace_back(member, Ping{micros(at.now), own_status(at), keys});
     if (is_news && peers_[member].heard != kLongAgo) pong(at, member);
   }
   const std::uint64_t plant_version = std::exchange(plant_version_, at.tables->plant_version);

@@ -69,7 +69,7 @@ class Monitor {
   void on_new_plant() { ways_in_use_.reset(); }
   // The ledger has begun a new history.
   void forget_evidence() {
-    evidence_ = {};
+    evidence_.forget();
     last_work_.reset();
     marks_.clear();
     overdue_ = 0;
@@ -82,6 +82,8 @@ class Monitor {
   }
   [[nodiscard]] Output take_output() { return std::exchange(out_, {}); }
 
+  [[nodiscard]] RelayKeys& relay_keys() { return evidence_.relay_keys(); }
+  [[nodiscard]] const RelayKeys& relay_keys() const { return evidence_.relay_keys(); }
   [[nodiscard]] Micros heard_us(NodeIndex node) const { return evidence_.of(node).sent_us; }
   [[nodiscard]] const AlarmDelay::Memory& learned() const { return alarm_delay_.memory(); }
   [[nodiscard]] std::optional<Micros> wall_lead_us() const { return wall_clocks_.lead_us(); }

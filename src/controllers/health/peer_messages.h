@@ -9,13 +9,15 @@
 #include "health/plant_clock.h"
 #include "health/status.h"
 #include "protocol/management.h"
+#include "protocol/relay_proof.h"
 
 namespace hollowmere::health {
 
 struct Ping {
   Micros local_us = 0;
   MemberStatus sender;
-  TAGS(local_us = 1, sender = 2);
+  std::vector<protocol::NodesRelayKey> relay_keys;  // of some agents that the sender no longer hears
+  TAGS(local_us = 1, sender = 2, relay_keys = 60);
 };
 
 struct Pong {
