@@ -12,6 +12,11 @@ using protocol::Mishap;
 
 bool was_handed_over(const Drop& drop) { return drop.mishap == Mishap::sink || drop.mishap == Mishap::held_back; }
 
+bool runs(const Holding& holding, const Drop& drop) {
+  const auto& stages = holding.spec->stages;
+  return drop.stage && *drop.stage < stages.size() && stages[*drop.stage].program == drop.program;
+}
+
 // Of one chain.
 class MissRules {
  public:
@@ -30,6 +35,10 @@ class MissRules {
     const auto has_hop = [&](const auto& entry) { return passes(*entry.second.grant, drop); };
     world_.require(std::ranges::any_of(holdings_, has_hop), "the miss {} of {} names a hop that it never had",
                    miss.first_release_us, id_);
+    const auto has_program = [&](const auto& entry) { return has_hop(entry) && runs(entry.second, drop); };
+    world_.require(!drop.stage || std::ranges::any_of(holdings_, has_program),
+                   "the miss {} of {} names the program {}, which it never had at that hop", miss.first_release_us, id_,
+                   drop.program);
     world_.require(!drop.came_us || *drop.came_us > drop.due_us.value_or(kNever),
                    "the frame {} of {} is called late, but came at {} and was due at {}", drop.first_release_us, id_,
                    drop.came_us.value_or(0), drop.due_us.value_or(0));
