@@ -74,6 +74,7 @@ class Carriers::Machine final : public carrier::Host {
       all_.calls.back().inputs.push_back(origin.cause);
       all_.calls.back().makers.push_back(origin.node);
     }
+    all_.calls.back().period_us = micros(turn.instance.period);
     all_.calls.back().allowed_us = micros(turn.finish_by) - all_.rig_.now();
     const Answer answer = all_.answer(all_.calls.back());
     const Micros at = all_.rig_.now() + answer.after_us;
@@ -101,6 +102,7 @@ class Carriers::Machine final : public carrier::Host {
     all_.heard.push_back({result.instance.chain, instance_us, result.cause, result.stage,
                           is_frame_of(instance_us, result.payload), all_.rig_.plant_time()});
     all_.heard.back().hop = result.hop;
+    all_.heard.back().period_us = micros(result.instance.period);
     for (const attachment::Origin& origin : result.origins) {
       all_.heard.back().programs.push_back(origin.name);
       all_.heard.back().nodes.push_back(origin.node);

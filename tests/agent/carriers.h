@@ -31,6 +31,7 @@ class Carriers {
     std::vector<attachment::Cause> inputs;
     Micros allowed_us = 0;            // until its `finish_by`
     std::vector<std::string> makers;  // the nodes of its inputs
+    Micros period_us = 0;
   };
   struct Sent {
     std::string from;
@@ -51,6 +52,7 @@ class Carriers {
     std::vector<std::string> programs;  // that it has passed
     std::vector<std::string> nodes;     // on which they ran
     std::string hop;
+    Micros period_us = 0;
   };
 
   explicit Carriers(Rig& rig, carrier::Settings settings = {});

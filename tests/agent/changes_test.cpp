@@ -576,6 +576,22 @@ TEST_F(TwoCameras, ATimedChangeWithinAFrameRatesCycleGivesThatOneFrame) {
   EXPECT_EQ(cycles.containing(turns.back()) - cycles.containing(turns.front()) + 1, std::ssize(turns));
 }
 
+TEST_F(Changes, N2180ProgramsAreToldTheTimeBetweenFramesAndNotBetweenBookedInstances) {
+  Spec spec = spec_of("c");
+  spec.rate = Rate::best(10'000, 160, 125);
+  spec.period_us = spec.rate.period() * 125;
+  ASSERT_LT(spec.period_us, 50 * kMs);
+  ASSERT_TRUE(put(spec));
+  run(600 * kMs);
+  carriers.delays = [](const Carriers::Sent&) { return std::vector<Micros>{}; };
+  run(300 * kMs);
+  using testing::Contains, testing::Each, testing::Field;
+  ASSERT_THAT(carriers.heard, Contains(Field(&Carriers::Heard::cause, Cause::none)));
+  ASSERT_THAT(carriers.heard, Contains(Field(&Carriers::Heard::cause, Cause::lost)));
+  EXPECT_THAT(carriers.calls, Each(Field(&Carriers::Called::period_us, 100 * kMs)));
+  EXPECT_THAT(carriers.heard, Each(Field(&Carriers::Heard::period_us, 100 * kMs)));
+}
+
 TEST_F(Changes, APutThatComesTooLateToBeTriedDoesNotMoveATimedChange) {
   Spec spec = spec_of("c");
   ASSERT_TRUE(put(spec));

@@ -49,7 +49,7 @@ TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
   EXPECT_EQ(counted_misses(), 0);
-  for (const auto& [program, instance_us, at_us, chain, frames_after, inputs, allowed_us, makers] :
+  for (const auto& [program, instance_us, at_us, chain, frames_after, inputs, allowed_us, makers, period_us] :
        std::span(carriers.calls).subspan(1))
     ASSERT_NEAR(at_us - instance_us, program.role == Role::source ? -kPeriod : 16 * kSlot, 100);
 }

@@ -172,7 +172,7 @@ class Accounting {
       return word.trail == 0 &&
              std::abs(word.instance_us - sent.instance_us) < std::max(sent.period_us, word.period_us) &&
              (word.period_us != sent.period_us || std::ranges::any_of(named_, [&](const SpecPtr& spec) {
-                return spec->period_us == sent.period_us && are_of_one_cycle(*spec, word, sent);
+                return Cycles(*spec).length_us() == sent.period_us && are_of_one_cycle(*spec, word, sent);
               }));
     };
     return heard.contains(sent.instance_us) ||
@@ -234,14 +234,16 @@ class Accounting {
     const auto rates_of = [&](const Frame& frame) {
       std::set<Rate> rates;
       for (const GrantPtr& grant : grants_) {
-        if (grant->period_us == frame.period_us && Cycles(*grant).phase_of(frame.instance_us) == grant->release_us)
+        const Cycles cycles(*grant);
+        if (cycles.length_us() == frame.period_us && cycles.phase_of(frame.instance_us) == grant->release_us)
           rates.insert(grant->rate);
       }
       return rates;
     };
     const std::set<Rate> rates = rates_of(a);
-    const auto own = std::ranges::find_if(
-        named_, [&](const SpecPtr& spec) { return spec->period_us == a.period_us && rates.contains(spec->rate); });
+    const auto own = std::ranges::find_if(named_, [&](const SpecPtr& spec) {
+      return Cycles(*spec).length_us() == a.period_us && rates.contains(spec->rate);
+    });
     return rates.size() == 1 && rates == rates_of(b) && are_of_one_cycle(**own, a, b);
   }
 

@@ -333,8 +333,9 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                          !track_record_.are_proven(program, call.frames());
   }
   const Micros taken_us = message.label.taken_us;
+  const Duration period(Cycles(flow).length_us());
   attachment::Turn turn{.tag = tags_,
-                        .instance = {spec.id, plant_time(taken_us), on_host(taken_us, now), Duration(flow.period_us)},
+                        .instance = {spec.id, plant_time(taken_us), on_host(taken_us, now), period},
                         .stage = key.stage,
                         .finish_by = on_host(window.finish_us, now),
                         .input = message.payload,

@@ -183,7 +183,8 @@ Forecast::Frame Forecast::frame_after(const Frame& last, Revision generation, co
   if (next != term.grants.end() && std::ranges::any_of(term.grants, has_phase) &&
       std::ranges::none_of(term.grants, [&](const auto& grant) { return has_phase(grant) && has_turns(grant); }))
     release_us = term.cycles.first_release(next->second.way.phase_us, start_us);
-  return {{term.cycles, release_us}, generation, 0, term.period_us, release_us + term.way.deadline_us};
+  const auto period_us = static_cast<std::int32_t>(term.cycles.length_us());
+  return {{term.cycles, release_us}, generation, 0, period_us, release_us + term.way.deadline_us};
 }
 
 // At which the source is that term's, or never.

@@ -229,8 +229,12 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const std::size_t place = label.frame.hop;
   const Revision generation = flow.holding.generation;
   const Micros deadline_us = flow.places[place].deadline_us;
-  const Forecast::Frame frame{
-      {Cycles(flow), label.taken_us}, generation, label.frame.grant, flow.period_us, label.taken_us + deadline_us};
+  const Cycles cycles(flow);
+  const Forecast::Frame frame{{cycles, label.taken_us},
+                              generation,
+                              label.frame.grant,
+                              static_cast<std::int32_t>(cycles.length_us()),
+                              label.taken_us + deadline_us};
   if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (found != outlets_.end() && !window_of(found->second, frame.name_us)) {
