@@ -83,13 +83,57 @@ class SetUpNetworks(BedTest):
             self.assertLess(max(queue["packets"] for queue in bed.queues("ordinary").values()), 20, swapped)
             bed.close()
 
-    def test_a_host_with_two_cards_sends_from_the_one_whose_address_it_uses(self):
+    def two_cards(self):
         plant = ring(3, [(edge(1), 1), (edge(2), 2)])
         plant["links"].append({"id": "spare", "a": "sw-2", "b": "edge-1", "mbps": 100, "address": "198.18.0.99/24",
                                "other_bytes": linux_burst(100)})
-        bed = self.build(plant)
+        return plant
+
+    def test_a_host_with_two_cards_sends_from_the_one_whose_address_it_uses(self):
+        bed = self.build(self.two_cards())
         for link, source in [("to-edge-1", "198.18.0.11"), ("spare", "198.18.0.99")]:
             self.assertIn(("edge-1", link), self.ports_passed(bed, "edge-1", source, "edge-2", "198.18.0.12", MARK))
+
+    def test_n2182_a_second_run_leaves_each_address_on_its_card_though_the_links_come_in_another_order(self):
+        def settings():
+            return bed.shell("edge-1", "ip -4 -brief address; ip rule; ip -4 route show table all")
+        plant = self.two_cards()
+        bed = self.build(plant)
+        before = settings()
+        self.write("plant.json", {**plant, "links": plant["links"][::-1]})
+        bed.build()
+        self.assertCountEqual(settings().splitlines(), before.splitlines())
+
+    def test_n2183_no_route_of_a_running_server_changes_for_a_moment_while_others_are_added(self):
+        ends = [(edge(1), 1), (edge(2), 3), (edge(3), 3)]
+        bed = self.build(ring(3, ends), pin="routes")
+        (tree,) = set(bed.ports["sw-2", "r1"]["trees"]) & set(bed.ports["sw-2", "r2"]["trees"])
+        queries = self.folder / "queries"
+        queries.write_text("".join(f"route get 198.18.{tree}.{number}\n" for number in (11, 12, 13)))
+        watch = f"""ip() {{
+            command ip "$@" || return
+            [ "$1" != route ] || command ip -batch {queries} | grep -o '^.* dev [^ ]*' >>{self.folder}/seen; }}\n"""
+        shell = bed.shell
+        bed.shell = lambda machine, script: shell(machine, watch + script if machine == "sw-2" else script)
+        self.write("plant.json", ring(3, [*ends, (edge(4), 1), (edge(5), 1)]))
+        bed.build()
+        self.assertCountEqual({line.split()[0] + " " + line.split()[-1]
+                               for line in (self.folder / "seen").read_text().splitlines()},
+                              [f"198.18.{tree}.11 r1", f"198.18.{tree}.12 r2", f"198.18.{tree}.13 r2"])
+
+    def test_n2184_a_second_run_removes_the_route_to_where_a_server_was(self):
+        bed = self.build(three_servers(), pin="routes")
+        for own in bed.ports["edge-2", "to-edge-2"]["addresses"]:
+            bed.shell("sw-1", f"ip route replace {own['ip']} dev to-edge-1")
+        bed.build()
+        self.check_ways(bed)
+
+    def test_n2185_a_device_with_a_wider_prefix_than_its_host_is_routed_its_own_way(self):
+        plant = ring(3, [(edge(1), 1), (edge(2), 2), ({"id": "cam", "kind": "device", "host": ["edge-1"]}, 3)])
+        plant["links"] = [link for link in plant["links"] if link["id"] != "r3"]
+        plant["links"][-1]["address"] = "198.18.0.13/16"
+        bed = self.build(plant, pin="routes")
+        self.assertEqual(self.send(bed, "edge-1", bed.address("edge-1"), "cam", bed.address("cam")), MARK)
 
     def set_up_again(self, **fields):
         bed = self.build(three_servers())

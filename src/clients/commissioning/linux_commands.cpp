@@ -171,6 +171,7 @@ class Script {
       add_queues(port);
       method_.pinning == Pinning::routes ? write_routed_port(port) : write_bridged_port(port);
     }
+    if (method_.pinning == Pinning::routes) write_subnet_routes();
   }
 
   void define_lasting_routes() {
@@ -183,8 +184,9 @@ class Script {
     add("echo 1 >/proc/sys/net/ipv4/conf/hmidle/ignore_routes_with_linkdown");
     add("ip link set dev hmidle-off down");
     add("ip link set dev hmidle up");
+    add("routed=' '");
     add("lasting_route() {{");
-    add("  destination=$1");
+    add(R"(  destination=$1 routed="$routed$1 ")");
     add("  shift");
     add(R"(  ip route replace "$destination" nexthop "$@" nexthop dev hmidle)");
     add("}}");
@@ -252,8 +254,6 @@ class Script {
     if (plant_.is_passive(port.to)) {
       for (const TreeAddress& entry : port.entries)
         add("lasting_route {} via {} dev {} onlink", ip_text(entry.ip), kNextHop, port.name);
-      for (const TreeAddress& subnet : port.subnets)
-        add("lasting_route {}/{} via {} dev {} onlink", ip_text(subnet.ip), subnet.prefix_bits, kNextHop, port.name);
       return;
     }
     add("echo 1 >/proc/sys/net/ipv4/conf/{}/proxy_arp", port.name);
@@ -264,8 +264,43 @@ class Script {
     }
   }
 
+  void write_subnet_routes() {
+    add("");
+    add("# Usage: subnet_route SUBNET TRUNK");
+    add("# These come last, so that one which passes to another trunk takes no running chain along. The single routes");
+    add("# that only an earlier run has set would override it.");
+    add("subnet_route() {{");
+    add(R"(  lasting_route "$1" via {} dev "$2" onlink)", kNextHop);
+    add(R"(  for ip in $(ip -oneline route show root "$1" | grep -o '^[0-9.]* '); do)");
+    add(R"(    case $routed in *" $ip "*) ;; *) ip route delete "$ip" ;; esac)");
+    add("  done");
+    add("}}");
+    for (const PortSetup& port : setup_.ports) {
+      for (const TreeAddress& subnet : port.subnets)
+        add("subnet_route {}/{} {}", ip_text(subnet.ip), subnet.prefix_bits, port.name);
+    }
+  }
+
+  void define_interfaces() {
+    add("");
+    add("# Usage: interface CARD TREE MAC TYPE...");
+    add("# Sets $name and $table. An interface of an earlier run keeps its number, in whatever order the cards come.");
+    add("interface() {{");
+    add("  card=$1 tree=$2 mac=$3 n=0");
+    add("  shift 3");
+    add(R"(  if found=$(ip -oneline link show | grep -o " hm[0-9]*t$tree@$card:"); then)");
+    add("    n=${{found# hm}} n=${{n%%t*}}");
+    add("  else");
+    add(R"(    while ip link show dev "hm${{n}}t$tree" >/dev/null 2>&1; do n=$((n + 1)); done)");
+    add(R"(    ip link add name "hm${{n}}t$tree" link "$card" address "$mac" up type "$@")");
+    add("  fi");
+    add("  name=hm${{n}}t$tree table=$(({} + 256 * n + tree))", kFirstRoutingTable);
+    add("}}");
+  }
+
   void write_host() {
     define_queues();
+    define_interfaces();
     std::vector<std::uint32_t> own;
     for (const PortSetup& card : setup_.ports)
       std::ranges::transform(card.addresses, std::back_inserter(own), &TreeAddress::ip);
@@ -289,21 +324,18 @@ class Script {
     }
     add("# Only the interface that has an address answers ARP for it, since its MAC address stands for its tree.");
     add("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore");
-    for (std::size_t card = 0; card < setup_.ports.size(); ++card) {
-      const PortSetup& port = setup_.ports[card];
+    for (const PortSetup& port : setup_.ports) {
       begin_port(port);
       add_queues(port);
       add("ip link set dev {} mtu {} up", port.name, packets_.mtu);
-      for (const TreeAddress& own : port.addresses) write_interface(port, own, card);
+      for (const TreeAddress& own : port.addresses) write_interface(port, own);
     }
   }
 
   // A rule sends whatever comes from the address out of its own interface, also if two cards share a subnet.
-  void write_interface(const PortSetup& port, const TreeAddress& own, std::size_t card) {
-    const std::string name = fmt::format("hm{}t{}", card, own.tree);
-    const std::size_t table = kFirstRoutingTable + (card << 8) + own.tree;
-    add("ip link show dev {0} >/dev/null 2>&1 || ip link add name {0} link {1} address {2} up type {3}", name,
-        port.name, own.mac,
+  void write_interface(const PortSetup& port, const TreeAddress& own) {
+    const std::string_view name = R"("$name")";
+    add("interface {} {} {} {}", port.name, own.tree, own.mac,
         method_.pinning == Pinning::vlans ? fmt::format("vlan id {}", method_.vlan_of(own.tree)) : "macvlan");
     add("ip link set dev {} mtu {} {} up", name, packets_.mtu, kNoTrains);
     if (method_.pinning == Pinning::vlans) {
@@ -311,8 +343,8 @@ class Script {
           kKeepAlivePriority, keep_alive_pcp(packets_));
     }
     add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
-    add("ip route replace default dev {} table {}", name, table);
-    add("ip rule show from {0} | grep -q . || ip rule add from {0} table {1}", ip_text(own.ip), table);
+    add(R"(ip route replace default dev {} table "$table")", name);
+    add(R"(ip rule show from {0} | grep -q . || ip rule add from {0} table "$table")", ip_text(own.ip));
     for (const TreeAddress& device : port.routed_ends) {
       if (device.tree == own.tree) add("ip route replace {} dev {} src {}", ip_text(device.ip), name, ip_text(own.ip));
     }

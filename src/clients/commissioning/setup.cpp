@@ -177,12 +177,21 @@ void merge_routes(const Plant& plant, NodeSetup& setup) {
     if (!plant.is_passive(port.to)) continue;
     for (const TreeAddress& entry : port.entries) ++counts[subnet_of(entry)][port.name];
   }
+  // That one's route would win.
+  const auto is_in_narrower_subnet = [&](const TreeAddress& address) {
+    for (std::int32_t bits = address.prefix_bits + 1; bits < 32; ++bits) {
+      if (counts.contains({address.ip & subnet_mask(bits), bits})) return true;
+    }
+    return false;
+  };
   for (const auto& [subnet, by_port] : counts) {
     const auto most = std::ranges::max_element(by_port, {}, [](const auto& count) { return count.second; });
     PortSetup& port = *std::ranges::find(setup.ports, most->first, &PortSetup::name);
     const TreeIndex tree = std::ranges::find(port.entries, subnet, subnet_of)->tree;
     port.subnets.push_back({.tree = tree, .ip = subnet.first, .prefix_bits = subnet.second});
-    port.entries.erase(std::ranges::remove(port.entries, subnet, subnet_of).begin(), port.entries.end());
+    std::erase_if(port.entries, [&](const TreeAddress& entry) {
+      return subnet_of(entry) == subnet && !is_in_narrower_subnet(entry);
+    });
   }
 }
 
