@@ -54,14 +54,23 @@ Checks programs_behind(const Spec& spec, Message message) {
   return all;
 }
 
+// An input that came from one program now comes from another that the old spec has too. No trial of a new program
+// then shows whether the two go together.
+bool is_rewired(const Spec& old, Message before, const Spec& spec, Message input) {
+  if (is_from_source(before) || is_from_source(input)) return is_from_source(input) && !is_from_source(before);
+  const std::string& maker = spec.stages[stage_of(input)].program;
+  return maker != old.stages[stage_of(before)].program && std::ranges::count(old.stages, maker, &Stage::program) > 0;
+}
+
 // Whether a program would notice no difference between its parts in the two specs, nodes apart.
 bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) {
   if (was.kind != check.kind) return false;
   if (check.kind != Check::sink && old.params != spec.params) return false;
   if (check.kind == Check::source) return sources_of(old)[was.index].bytes == sources_of(spec)[check.index].bytes;
-  if (check.kind == Check::sink)
-    return program_bytes_of(old, sinks_of(old)[was.index].from) ==
-           program_bytes_of(spec, sinks_of(spec)[check.index].from);
+  const auto is_same_kind = [&](Message before, Message input) {
+    return program_bytes_of(old, before) == program_bytes_of(spec, input) && !is_rewired(old, before, spec, input);
+  };
+  if (check.kind == Check::sink) return is_same_kind(sinks_of(old)[was.index].from, sinks_of(spec)[check.index].from);
   const auto look = [](const Stage& one) {
     return std::tie(one.program, one.out_bytes, one.wcet_us, one.wcet_us_on, one.batch_us, one.min_inputs,
                     one.state_bytes);
@@ -71,7 +80,7 @@ bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) 
     const bool has_same_name = is_from_source(before) || is_from_source(input)
                                    ? before == input
                                    : old.stages[stage_of(before)].name == spec.stages[stage_of(input)].name;
-    return has_same_name && program_bytes_of(old, before) == program_bytes_of(spec, input);
+    return has_same_name && is_same_kind(before, input);
   };
   return look(old.stages[was.index]) == look(spec.stages[check.index]) &&
          std::ranges::equal(frame_inputs_of(old, was.index), frame_inputs_of(spec, check.index), is_same_input);
