@@ -39,7 +39,7 @@ One script relied on its delays. The two `U18…` scripts meant a sync to take l
 | 160002856, 160009396, 160005496 | `TracedSeeds.U11…` and `U12…`: [faults of the checks](bugs/u11-u12-faults-of-the-checks.md) |
 | 160001731 | No script of its own. It is K11, which is open. |
 
-The fixes of `--drills` seed 55 and of N1083 still have no script.
+The fix of `--drills` seed 55 is kept as `Shuffle.N623…`. That of N1083 has no script.
 
 ## Fresh seeds for 0.6.0
 

@@ -7,7 +7,7 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 | N621 | 71004735 | A camera came back 10 ms after its chains' grants had been freed. The search did not find their packing again. | A chain with no grant left first tries its home. | `FullWorks.ChainsWhoseCamerasComeBack…` |
 | N621 | 74000146, with graphs | All controllers had paused for 1.5 s. The repairs that they then made lost their flags before the final verdict came. | A repair that is made more than 1.6 s after the failure, and before that verdict, is flagged for 1.1 s. | `Order.ARepairThatIsMadeAfterAnAbsence…` |
 | N621 | `--states --with attached` 119 | A graph that had lost a sink took a standby in its turn as an outage. That was the only place of a line. | While any chain is out, it gets one grant. | `TornGraph.TakesNoStandbyBefore…` |
-| N623 | `--drills` 55 | Healing moved a chain aside to a fallback that was too slow, and a repair moved it back. | A place that the ledger would call unprotected is no place to yield to. | That seed, which CI runs |
+| N623 | `--drills` 55 | Healing moved a chain aside to a fallback that was too slow, and a repair moved it back. | A place that the ledger would call unprotected is no place to yield to. | `Shuffle.N623…` |
 | N623 | `--haste` 75002326 | A fallback was copied from a grant that had been a standby too close to its twin, and inherited that mark. The ledger never counted it, so the same one was added without end. | No fallback gets the mark, and a repair adds no fallbacks that the chain holds already. | `RepairTest.AGrantThatWasOnceTooClose…` |
 
 **Still possible.** A repair that was made before the controllers' absence can lose its flag during it. I tried renewing the flags when a final verdict comes more than 1.6 s late. That kept the higher priority, in about 45 lines.

@@ -18,6 +18,14 @@ class SimulatedSuccessors(lines.Commands):
         self.apply(simulated("third"), *PRUNE)
         self.assertEqual((self.timed_parts(), self.states("old", "new")), ([], ["retired"] * 2))
 
+    def test_n2188_and_one_that_two_commands_have_set(self):
+        at = in_seconds(3600)
+        self.apply(simulated("old"))
+        self.apply(simulated("new"), "--at", at)
+        self.cluster.cli("retire", "old", "--at", at)
+        self.apply(simulated("old"), *PRUNE)
+        self.assertCountEqual(self.timed_parts(), [["new"], ["old"]])
+
     def test_n2102_so_does_an_early_try_of_one_of_its_specs(self):
         self.apply(simulated("moved"))
         self.apply([simulated("moved", bytes=100), simulated("new")], "--at", in_seconds(3600))

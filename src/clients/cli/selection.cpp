@@ -68,10 +68,17 @@ void spare_timed_successors(client::Client& client, const client::Changes& chang
   absl::flat_hash_set<std::string> needed;
   const json::value set = client::get(client, "/v1/changeovers");
   for (const json::value& changeover : client::list_of(set, "changeovers")) {
+    std::vector<std::vector<std::string>> parts;
+    bool has_more_for_these = false;  // in any part, since a replacement can be set with two commands
     for (const json::value& part : client::list_of(changeover, "parts")) {
-      std::vector<std::string> ids;
-      for (const json::value& id : client::list_of(part, "chains")) ids.emplace_back(id.as_string());
-      if (!std::ranges::all_of(ids, [&](const std::string& id) { return settled.contains(id); }))
+      parts.emplace_back();
+      for (const json::value& chain : client::list_of(part, "chains")) {
+        const std::string& id = parts.back().emplace_back(chain.as_string());
+        has_more_for_these |= timed.contains(id) && !settled.contains(id);
+      }
+    }
+    for (const std::vector<std::string>& ids : parts) {
+      if (has_more_for_these || !std::ranges::all_of(ids, [&](const std::string& id) { return settled.contains(id); }))
         needed.insert(ids.begin(), ids.end());
     }
   }
