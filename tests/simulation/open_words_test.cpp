@@ -52,7 +52,7 @@ TEST(OpenWords, N2054ACancelOfAnotherCameraAndHostLosesNoFrame) {
     plant.run(2 * kSecond);
     missed += std::ranges::count_if(plant.heard(), [](const auto& frame) { return frame.cause != Cause::none; });
   }
-  expected_failure("N2054", missed == 0);
+  EXPECT_EQ(missed, 0);
 }
 
 TEST(OpenWords, N2055ARetiredChainThatHasOnlyFailedTellsOfNoLossWithoutAFrame) {

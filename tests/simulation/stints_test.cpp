@@ -35,6 +35,41 @@ TEST_P(Stints, AnAlarmThatEndsWhileTheRepairLoadsGivesThemBack) {
   }
 }
 
+// The PLC's stint waits for the new camera to confirm its instant.
+TEST(AnotherCameraAndHost, N2054TheSwitchLosesNoCycle) {
+  TwoHosts plant(false, 100'000);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.spec.deadline_us = 300'000;
+  plant.start();
+  plant.set_mode(plant.former, Mode::cordoned);
+  plant.spec.source = camera_of(1);
+  const ChangeId change = plant.put(plant.spec).changes.at(0);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+  EXPECT_NE(plant.plcs_host(), plant.former);
+  EXPECT_THAT(plant.heard(), ::testing::Each(::testing::Field(&Programs::Frame::cause, attachment::Cause::none)));
+  plant.expect_each_cycle_once();
+}
+
+TEST(AnotherCameraAndHost, N2054TheOldOnesServeThePlcWhileTheNewCameraHearsNothing) {
+  TwoHosts plant(false, 100'000);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.spec.deadline_us = 300'000;
+  plant.start();
+  plant.set_mode(plant.former, Mode::cordoned);
+  plant.spec.source = camera_of(1);
+  plant.record.on_revision.emplace_back([&](const ledger::StatusChange& change) {
+    const Candidate* own = change.after->immediate();
+    if (own != nullptr && own->awaits_new_sources && plant.breakdowns.all().empty())
+      plant.breakdowns.inflict(TwoHosts::Kind::pause, camera_of(1));
+  });
+  ASSERT_FALSE(plant.put(plant.spec).refusal);
+  plant.run(850 * kMillisecond);  // until just before the camera is found to have failed
+  ASSERT_GT(plant.heard().back().instance_us, plant.status("c")->immediate()->from_us);
+  EXPECT_THAT(plant.heard(), ::testing::Each(::testing::Field(&Programs::Frame::cause, attachment::Cause::none)));
+  plant.expect_each_cycle_once();
+}
+
 TEST_P(Stints, AHostThatWakesFromAPauseRepeatsNothing) {
   for (Micros pause_us = 60 * kMillisecond; pause_us <= 900 * kMillisecond; pause_us += pause_us / 6) {
     SCOPED_TRACE(pause_us);

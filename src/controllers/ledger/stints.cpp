@@ -22,6 +22,7 @@ struct Bearer {
   Ranked ranked;
   Micros version_from_us = 0;
   std::optional<NodeIndex> host;  // none if it is without that end
+  bool is_unconfirmed = false;    // by its new sources, so the version before has yet to be told to stop
 
   [[nodiscard]] const Holding& holding() const { return *ranked.holding; }
   [[nodiscard]] Cycles cycles() const { return Cycles(*holding().grant); }
@@ -45,13 +46,15 @@ std::vector<HostedEnd> hosted_ends_of(const Plant& plant, const Spec& spec) {
 std::map<HostedEnd, std::vector<Bearer>> bearers_of(const Tables& tables, Draft& chain) {
   std::map<HostedEnd, std::vector<Bearer>> bearers;
   for (const Version* version : chain.all_versions()) {
+    const bool is_unconfirmed =
+        chain.immediate && chain.immediate->awaits_new_sources && version == &*chain.immediate->version;
     for (const Holding& holding : version->grants) {
       if (holding.is_held || holding.grant->is_fallback()) continue;
       for (const HostedEnd& end : hosted_ends_of(*tables.plant, *holding.spec)) {
         const NodeIndex host = (end.is_source ? source_host(*tables.plant, *holding.grant, end.device)
                                               : sink_host(*tables.plant, *holding.grant, end.device));
         bearers[end].push_back({rank(tables, *version, holding), version->from_us,
-                                host != end.device ? std::optional(host) : std::nullopt});
+                                host != end.device ? std::optional(host) : std::nullopt, is_unconfirmed});
       }
     }
   }
@@ -62,9 +65,9 @@ std::map<HostedEnd, std::vector<Bearer>> bearers_of(const Tables& tables, Draft&
 const Bearer* best_bearer_at(std::span<const Bearer> bearers, Micros at_us, std::optional<NodeIndex> host) {
   const auto order = [&](const Bearer& one) {
     const Ranked& ranked = one.ranked;
-    return std::tuple(!one.runs_at(at_us), !one.host, one.holding().phase == Phase::draining, -one.version_from_us,
-                      ranked.works() ? ranked.lacks : SIZE_MAX, !ranked.works() && one.host != host, ranked.grade,
-                      !ranked.active(), one.holding().id);
+    return std::tuple(!one.runs_at(at_us), !one.host, one.holding().phase == Phase::draining, one.is_unconfirmed,
+                      -one.version_from_us, ranked.works() ? ranked.lacks : SIZE_MAX,
+                      !ranked.works() && one.host != host, ranked.grade, !ranked.active(), one.holding().id);
   };
   const Bearer& best = *std::ranges::min_element(bearers, {}, order);
   return best.runs_at(at_us) ? &best : nullptr;
