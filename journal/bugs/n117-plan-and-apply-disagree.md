@@ -15,3 +15,5 @@ is an atomic dry run that carries what the earlier ones admitted, with their gra
 **Late interruptions** were tried only 64 times. That limit is gone, at the cost of one dry run for each. `test_n117_*` failed before.
 
 **With `--make-room`** a dry run still took all the old room as free. Its search now gets only each put's own. The test of the swap has that case.
+
+`tests/known/test_open_forecasts.py` shows the limit of steps, and is expected to fail.

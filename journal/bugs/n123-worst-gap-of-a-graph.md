@@ -11,3 +11,5 @@ field for the sink, which older controllers skip.
 
 **Long gaps.** Readings are kept for five minutes, so a longer gap was never measured. Those of a gap that goes on now stay, merged into two.
 `AreMeasuredAfterAGapOfTenMinutes` in `tests/api/outages_test.cpp` shows it. A gap that began before the controller's first reading still has no figure.
+
+That cannot be measured afterwards: a sink reports totals, which do not say when a cycle was missed.

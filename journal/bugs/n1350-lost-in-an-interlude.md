@@ -10,4 +10,5 @@ It was what was left of [N1013](n1013-uncounted-cycles-of-a-cancel.md).
 
 **Test.** `Coincidences.FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreToldAndCounted`, which was an expected failure.
 
-**What is left.** If the source did switch, or a graph's sources are in several agents, only the frames that come are counted.
+**What is left.** If the sources did switch, only the frames that come are counted. Those of a graph in several agents always do, since none can know what the others have heard.
+A count needs a duty for the aborted spec beside the next one, and a chain has one. That was not built. `Coincidences.N1350…` is expected to fail.

@@ -15,3 +15,5 @@ An independent tester, which is a model, found it.
 **Retired statuses** get no new revision. A read of one whose period is not the plant's cycle therefore never gets 304. `test_a_retired_chain_is_read_again_after_a_new_cycle` shows that.
 
 **What is left.** Retired statuses and past events are still written against today's plant, so they are true as they are read, but one revision can have two bodies.
+
+No wording of a past status is both the same and true, unless each always has its `period_us`. That would pin the period of every spec that is read and applied again. `tests/known/test_open_forecasts.py` has the marked test.

@@ -13,3 +13,5 @@
 **What failed.** Ignoring every other process in that way also delayed the news of a real restart.
 
 **What is left.** The old process's first message still passes for a restart. Nothing names the second process.
+
+`tests/known/test_open_forecasts.py` shows that, and is expected to fail.

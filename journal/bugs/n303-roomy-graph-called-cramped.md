@@ -29,3 +29,5 @@ That is the worse way to err. It was not built.
 
 **In 0.5.0** `repair/wiring` tries each way to bind the stages to nodes that are wired alike, so one stage can no longer be on two islands. Repairs use the same bindings, which ends the second case.
 If that search passes its limit of effort, the loss is still put down to room. The test has moved to `test_planning`.
+
+`tests/known/test_open_forecasts.py` passes that limit with 16 stages, and is expected to fail.

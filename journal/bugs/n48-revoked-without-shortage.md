@@ -12,3 +12,5 @@ the revocation. If it finds a place even so, the reason says that.
 **Tests.** `Storm.EachSaysWhatWasShortThoughRoomHasOpenedSince` and `Storm.ANewLeaderSaysWhatWasShort`.
 
 **Cost and limits.** Nothing is explained later than a minute after the revocation.
+
+A later search would be of another plant, and could name a shortage that did not exist then. `Storm.N48…` is expected to fail.

@@ -12,4 +12,4 @@ timed changes will leave them.
 
 **Tests.** `Order.ForecastsSeeATimedChangeLoseItsOnlyPlace`.
 
-**Cost and limits.** `plan --plant` takes twice as long while there are timed puts, and does not try the states between several instants.
+**The states between several instants** were once not tried. `plan --plant` now reserves every timed spec beside all present ones, as the ledger does, and each such state is a part of that.

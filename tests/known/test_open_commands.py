@@ -31,3 +31,20 @@ class Undo(lines.Commands):
         self.outcome(command)
         states = self.states("today", "tomorrow")
         demand(states != ["retired"] * 2, "neither the undo nor the changeover before it stands")
+
+
+class Prune(lines.Commands):
+    def layout(self):
+        return harness.plant(lanes=1)
+
+    @expected_failure("N1664")
+    def test_a_chain_whose_timed_room_was_taken_comes_back_with_no_command_waiting(self):
+        def spec(name, node, startup_us=0):
+            stage = {"wcet_us": 6000, "out_bytes": 16, "on": [node], "startup_us": startup_us}
+            return {**simulated(name), "stages": [stage]}
+        self.apply(spec("old", "edge-1"))
+        self.apply(spec("old", "edge-2"), "--at", "+1h")
+        self.apply(spec("new", "edge-2", 50_000_000), *PRUNE, "--timeout", "1s", expect=5)
+        self.cluster.silence("edge-2")
+        wait_for(lambda: self.states("new") in (["revoked"], ["retired"]), "the successor to fail")
+        demand(self.states("old") != ["retired"], "the line has no chain")

@@ -327,6 +327,13 @@ TEST_F(Storm, ANewLeaderSaysWhatWasShort) {
   expect_explanations();
 }
 
+TEST_F(Storm, N48SoDoesOneThatComesOverAMinuteLater) {
+  revoke_all(false);
+  leader.pass(61 * kSecond);
+  Leader(ledger, 1).mend();
+  expected_failure("N48", reason(id_of(kChains - 1)).find("there is no other place: ") != std::string::npos);
+}
+
 TEST_F(Storm, RoomThatOpensInTheMiddleOfTheRetriesGoesToTheHighestPriority) {
   revoke_all(true);
   leader.mend();

@@ -1,6 +1,7 @@
 // What a sink hears of the frames that a camera sends onto a dead path, when it cannot know that there are any.
 
 #include "simulation/coincidences.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -87,6 +88,33 @@ TEST_P(Coincidences, FramesThatAreLostBetweenACancelledRetireAndTheWayBackAreTol
   plant.run(kSecond);
   EXPECT_EQ(untold_frames(plant), 0);
   EXPECT_EQ(missed("press"), misses);
+}
+
+TEST_P(Coincidences, N1350SoAreThoseOfAGraphThatHasSwitchedToACancelledSpec) {
+  plant.start_model("old", edge_of(1));
+  Spec spec = plant.line("press", "old");
+  spec.sink = plc_of(1);
+  spec.other_sources = {{camera_of(2), spec.bytes}};
+  spec.stages[0].from = {sent_by(camera_of(0)), sent_by(camera_of(2))};
+  spec.period_us /= 2;
+  plant.admit(spec);
+  spec.params = R"({"threshold":1})";
+  const Instant at = plant.instant_in(2 * kSecond);
+  ASSERT_FALSE(plant.changeover({plant.step(spec)}, at).refusal);
+  plant.run(at.plant_us - plant.record.plant_now() - 200 * kMillisecond);
+  plant.breakdowns.inflict(Kind::silence_node, edge_of(1));
+  plant.run(130 * kMillisecond);
+  ASSERT_FALSE(plant.cancel(at).refusal);
+  plant.run(300 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(kSecond);
+  const Programs::Log& log = plant.agents.programs.log_of("press");
+  const std::size_t misses =
+      log.heard.size() - std::ranges::count(log.heard, attachment::Cause::none, &Programs::Frame::cause);
+  ASSERT_FALSE(plant.retire("press").refusal);
+  plant.run(kSecond);
+  ASSERT_GT(misses, 0U);
+  expected_failure("N1350", untold_frames(plant) == 0 && missed("press") == misses);
 }
 
 }  // namespace
