@@ -35,15 +35,17 @@ The log could not: an idle plant writes nothing, so its last entry may be days o
 | Who saves plant time | When | Who goes by it |
 |---|---|---|
 | Each controller, with its counts | Every 10 s, and less often on a large plant | All controllers, when neither agents nor wall clocks know better |
-| Each agent with a `--data-dir`, on a thread of its own | Every 5 s | The controllers, if a second agent bears it out. After a boot its own carrier serves nothing until 10 s past it. |
+| Each agent with a `--data-dir`, on a thread of its own | Every 5 s | The controllers, if a second agent bears it out. After a boot its own carrier serves nothing until 10 s past it, if time [can have gone back](n2035-drain-onto-a-rebooted-host.md). |
 
 Wall clocks that are behind such a time are disproved by it, also if they agree.
 
 **Not chosen.** Adding the 10 s at the controllers would spare the agents their wait, but could make a timed change early.
 
+An agent that was running when time went back used to save the earlier time over the later, and so repeated instances if it booted during its wait. We found that by reading. The later time now stays on the disk.
+
 **Tests.** `Blackout.N64*` and `TimeMarks.*`.
 
-**Cost.** One small synced write in 5 s on each agent's disk, from feature version 5 on. A machine that is back within 10 s of its last write serves its devices only after those. New fields in the notes, the pongs and an agent's hello.
+**Cost.** One small synced write in 5 s on each agent's disk, from feature version 5 on. After such a restart, a machine that is back within 10 s of its last write serves its devices only after those. New fields in the notes, the pongs and an agent's hello.
 
 **What is left,** all of it only if no two wall clocks are right:
 

@@ -71,14 +71,15 @@ void Agents::start(Host& host) {
   if (host.process.up()) return;
   host.process.start();
   const auto number = std::ranges::find(hosts_, host.node, &Host::node) - hosts_.begin();
-  host.core = std::make_unique<agent::Agent>(agent::Settings{.nodes = {plant_->nodes()[host.node].id},
-                                                             .address = std::to_string(number),
-                                                             .controllers = controllers_.group.size(),
-                                                             .boot = world_.bits(),
-                                                             .tick_us = 10 * kMillisecond,
-                                                             .time_mark = host.time_mark,
-                                                             .has_booted = true},
-                                             host.process.now());
+  host.core = std::make_unique<agent::Agent>(
+      agent::Settings{.nodes = {plant_->nodes()[host.node].id},
+                      .address = std::to_string(number),
+                      .controllers = host.known_controllers.value_or(controllers_.group.size()),
+                      .boot = world_.bits(),
+                      .tick_us = 10 * kMillisecond,
+                      .time_mark = host.time_mark,
+                      .has_booted = true},
+      host.process.now());
   for (const agent::Fault& fault : host.network_faults) host.core->on_fault(fault, host.process.now());
   if (!mix_.has(Feature::attached)) return;
   const auto send = [this, number](const std::string& to, std::string parcel) {

@@ -28,6 +28,7 @@ class Agents {
     std::map<std::string, Micros> silent_until;                        // by hosted device, as its carrier has reported
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
     std::vector<agent::Fault> network_faults;
+    std::optional<Member> known_controllers;  // the first so many, from its next start on
     bool has_disk = false;
     std::optional<protocol::TimeMark> time_mark;  // on that disk
     Micros clock_offset_us = 0;

@@ -279,6 +279,19 @@ TEST_P(Descent, N1560ANodeWitnessesAStateWhileTheCameraIsOff) {
   expect_it_goes_on();
 }
 
+// As while the plant goes from three controllers to five.
+TEST_P(Descent, N2087AWitnessIsAskedThoughItDoesNotKnowTheKeepersController) {
+  plant.agents.host_of(edge_of(1)).known_controllers = 1;
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.breakdowns.heal();
+  plant.run(3 * kSecond);
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  cut_power();
+  boot_after(kMillisecond);
+  expect_it_goes_on();
+}
+
 // Every other turn of the simulation's trackers fills its `state_bytes`.
 TEST_P(Descent, N1561AnAbortCostsNoStateOfASpecWithALargerLimit) {
   start(spec);

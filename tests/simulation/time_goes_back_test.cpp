@@ -112,6 +112,40 @@ TEST_F(Blackout, N64OneAgentsDiskMovesNoClockButKeepsItsDevicesFromOldInstances)
   expect_only_new_instances();
 }
 
+TEST_F(Blackout, N2035AHostThatBootsWhileTimeGoesOnServesAtOnce) {
+  plant.agents.host_of(camera_of(0)).has_disk = true;
+  plant.run(6 * kSecond);
+  for (const bool restarts_controllers : {false, true}) {
+    SCOPED_TRACE(restarts_controllers);
+    plant.breakdowns.inflict(Breakdowns::Kind::kill, switch_of(0));
+    plant.agents.programs.states.lose_power(switch_of(0));
+    if (restarts_controllers) lose_controllers();
+    plant.run(100 * kMillisecond);
+    plant.breakdowns.heal();
+    plant.controllers.group.start_all();
+    plant.run(4 * kSecond);
+    expect_only_new_instances();
+  }
+}
+
+TEST_F(Blackout, N64AnAgentThatBootsWhileItWaitsForPlantTimeGoesOnWaiting) {
+  plant.agents.host_of(camera_of(0)).has_disk = true;
+  lose_controllers();
+  plant.run(33 * kSecond);
+  for (Agents::Host& host : plant.agents.hosts()) {
+    if (host.node != switch_of(0)) plant.breakdowns.inflict(Breakdowns::Kind::kill, host.node);
+  }
+  plant.breakdowns.heal();
+  plant.controllers.group.start_all();
+  plant.run(12 * kSecond);
+  ASSERT_LT(plant.record.tables().time_us, plant.agents.programs.log_of("c").sent.back().instance_us - 15 * kSecond);
+  plant.breakdowns.inflict(Breakdowns::Kind::kill, switch_of(0));
+  plant.agents.programs.states.lose_power(switch_of(0));
+  plant.breakdowns.heal();
+  plant.run(40 * kSecond);
+  expect_only_new_instances();
+}
+
 TEST_F(Blackout, N64AnAgentWithoutADiskGivesNoInstanceAgain) {
   lose_controllers();
   plant.run(10 * kSecond);

@@ -24,10 +24,11 @@
 #include "agent/report_relay.h"
 #include "agent/shut_out.h"
 #include "agent/stopwatch.h"
+#include "agent/testimony_tries.h"
+#include "agent/time_marks.h"
 #include "agent/ways.h"
 #include "base/codec.h"
 #include "carrier/mixed_dataplane.h"
-#include "carrier/time_reached.h"
 #include "model/timers.h"
 #include "protocol/grants.h"
 #include "protocol/relay_proof.h"
@@ -143,7 +144,8 @@ class Agent::Parts final : private dataplane::Listener {
     }
     for (const carrier::ResultAge& age : report.ages) stopwatch_.add_age(age, now_.local);
     stopwatch_.note_shed(report.counters.messages_shed, now_.local);
-    for (const protocol::Testimony& testimony : report.testimonies) session.send(testimony);
+    for (const protocol::Testimony& testimony : report.testimonies)
+      session.send_in_turn(testimony, tries_.note(testimony));
     for (const protocol::HostWord& word : report.host_words)
       host_post_.send(word, dataplane.keep_alive_dscp(), output_.datagrams);
     if (report.vacated != 0) session.send(protocol::Vacated{report.vacated});
@@ -377,22 +379,18 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_time(bool stepped) {
-    dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, reached_us()});
+    dataplane.set_clock(
+        {now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, marks_.reached_us(time())});
   }
 
-  // How far an earlier process may have got in this cluster's time. After a boot only the disk tells.
-  [[nodiscard]] Micros reached_us() const {
-    const std::optional<protocol::TimeMark>& mark = settings.time_mark;
-    if (!mark || mark->cluster != cluster_) return 0;
-    return mark->plant_us + (settings.has_booted ? protocol::TimeMark::kMostBehind : 0);
-  }
+  [[nodiscard]] TimeMarks::Time time() const { return {cluster_, session.era(), now_.plant}; }
 
-  // While the carrier waits for plant time to pass the last mark, that one stays on the disk.
   void mark_time() {
     if (now_.local < next_mark_local_ || !has_table_ || feature_version_ < protocol::TimeMark::kVersion) return;
-    if (now_.plant < reached_us() && reached_us() <= now_.plant + carrier::TimeReached::kLongestWait) return;
+    const std::optional<protocol::TimeMark> mark = marks_.next(time());
+    if (!mark) return;
     next_mark_local_ = now_.local + protocol::TimeMark::kEvery;
-    output_.time_mark = {cluster_, now_.plant};
+    output_.time_mark = mark;
   }
 
   void tell_service(bool is_served, std::uint64_t epoch) {
@@ -672,6 +670,8 @@ class Agent::Parts final : private dataplane::Listener {
   Stopwatch stopwatch_;
   PlantClock clock_;
   std::uint64_t cluster_ = 0;
+  TimeMarks marks_{settings};
+  TestimonyTries tries_;
   Moment now_;
   Micros set_back_us_ = 0;  // the local clock less the host's
   Micros slew_taken_off_us_ = 0;

@@ -85,6 +85,8 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
     has_newcomer_ |= !line.said;
     line.said = ack->offer;
     line.asked = false;
+    if (ack->clock) line.era = ack->clock->era;
+    if (ack->clock && controller == own_) era_ = line.era;
     return controller == own_;
   }
   if (controller != own_) return false;
@@ -94,6 +96,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
     const auto* welcome = std::get_if<protocol::Welcome>(&message);
     if (welcome == nullptr || welcome->number != subscriptions_) return false;
     stage_ = Stage::welcomed;
+    era_ = line.era;
     if (welcome->cluster != 0) cluster_ = welcome->cluster;
   } else if (std::holds_alternative<protocol::Table>(message)) {
     stage_ = Stage::current;
@@ -145,6 +148,14 @@ void Session::send(const protocol::ToController& message) {
   if (current()) tell(*own_, message);
 }
 
+void Session::send_in_turn(const protocol::ToController& message, std::uint32_t earlier_tries) {
+  if (!current()) return;
+  std::vector<std::uint32_t> turns{*own_};
+  std::ranges::copy_if(preference_, std::back_inserter(turns),
+                       [&](std::uint32_t one) { return one != own_ && lines_[one].open; });
+  tell(turns[earlier_tries % turns.size()], message);
+}
+
 void Session::send_to_all(const protocol::ToController& message) {
   for (const std::uint32_t controller : preference_) {
     if (lines_[controller].open && lines_[controller].said) tell(controller, message);
@@ -162,9 +173,13 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
   const bool is_news = now >= next_news_;
   asks_now_ = false;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
-  protocol::ToController message = protocol::Heartbeat{
-      micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt, std::move(links), own_, false,
-      cluster_};
+  protocol::ToController message = protocol::Heartbeat{micros(now),
+                                                       plant_now ? std::optional(micros(*plant_now)) : std::nullopt,
+                                                       std::move(links),
+                                                       own_,
+                                                       false,
+                                                       cluster_,
+                                                       is_answered() ? 0 : era_};
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];

@@ -26,6 +26,8 @@ class Session {
   [[nodiscard]] bool is_answered() const { return is_served() && own_ && !lines_[*own_].asked; }
   // When it turned to that controller, whose Welcome cannot be older.
   [[nodiscard]] HostTime chosen_at() const { return chosen_at_; }
+  // Of the plant time that it goes by (protocol::Clock).
+  [[nodiscard]] std::uint64_t era() const { return era_; }
   // It is changing controller.
   [[nodiscard]] bool expects_table() const { return leaving_ || (had_table_ && served_ && !current()); }
   // It has lost all controllers, and stands in line at one. So do all agents on its host, which will then be busy.
@@ -50,6 +52,8 @@ class Session {
 
   // Only to the controller that gave it its table.
   void send(const protocol::ToController& message);
+  // The same at the first try. Later ones go to the other controllers in turn.
+  void send_in_turn(const protocol::ToController& message, std::uint32_t earlier_tries);
   void send_to(std::uint32_t controller, const protocol::ToController& message) { tell(controller, message); }
   void send_to_all(const protocol::ToController& message);
   // Whether a controller has answered for the first time since the last call. It has missed what was sent to all.
@@ -70,6 +74,7 @@ class Session {
     bool open = false;
     bool connected = false;               // as far as the shell has been told
     std::optional<protocol::Offer> said;  // in its last Ack
+    std::uint64_t era = 0;                // in its last Ack with a clock
     int missed = 0;                       // heartbeats since then
     int unconfirmed = 0;                  // those of them that its host may not have got
     bool asked = false;                   // and it has yet to answer
@@ -102,6 +107,7 @@ class Session {
   Stage stage_ = Stage::subscribed;
   std::uint64_t subscriptions_ = 0;
   std::uint64_t cluster_ = 0;
+  std::uint64_t era_ = 0;
   std::optional<protocol::Bookmark> bookmark_;
   bool has_newcomer_ = false;
   bool had_table_ = false;

@@ -33,6 +33,12 @@ std::size_t count_agents(const ledger::Tables& tables) {
   return addresses.size();
 }
 
+// Release 0.5.0 knows no eras.
+protocol::Clock as_told(protocol::Clock clock, const ledger::Tables* tables) {
+  if (tables == nullptr || tables->feature_version < protocol::TimeMark::kVersion) clock.era = 0;
+  return clock;
+}
+
 }  // namespace
 
 void Monitor::note_voter(const protocol::Hello& hello, std::uint64_t cluster) {
@@ -46,7 +52,8 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   watch_clock(at.now);
   const bool has_clock = heartbeat.plant_us && is_instant(*heartbeat.plant_us);
   if (!electorate_.is_struck(boot))
-    clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now);
+    clock_.take_vote(boot, has_clock ? std::optional(plant_time(*heartbeat.plant_us)) : std::nullopt, at.now,
+                     heartbeat.era);
   if (!clock_.is_sure() || at.tables == nullptr) {
     last_work_.reset();  // it cannot listen yet
     return {};
@@ -58,7 +65,7 @@ protocol::Ack Monitor::on_heartbeat(const Situation& at, std::uint64_t boot, con
   // Out of touch with the leader, it would not notice a step of its own clock.
   const Offer service = offer(at);
   if (service == Offer::none) return {};
-  protocol::Ack ack{service, clock_.answer(heartbeat.local_us, at.now), at.tables->feature_version};
+  protocol::Ack ack{service, as_told(clock_.answer(heartbeat.local_us, at.now), at.tables), at.tables->feature_version};
   if (clock_.is_in_doubt()) ack.clock.reset();
   return ack;
 }
@@ -149,7 +156,7 @@ void Monitor::pong(const Situation& at, replica::Member to) {
   const std::optional<PlantTime> by_wall = wall_clocks_.own(at.now);
   // Until it has caught up, its notes may be those of another cluster.
   const std::optional<PlantTime> saved = clock_.is_sure() || !at.caught_up ? std::nullopt : clock_.reached(at.now);
-  out_.to_peers.emplace_back(to, Pong{clock_.answer(peers_[to].echo_us, at.now), clock_.source(),
+  out_.to_peers.emplace_back(to, Pong{as_told(clock_.answer(peers_[to].echo_us, at.now), at.tables), clock_.source(),
                                       leads(at) ? std::optional(at.applied) : std::nullopt,
                                       resumed ? std::optional(micros(at.now - *resumed)) : std::nullopt,
                                       by_wall ? std::optional(micros(*by_wall)) : std::nullopt, clock_.is_in_doubt(),

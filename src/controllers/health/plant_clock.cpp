@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "model/timers.h"
+#include "simulator/physics.h"
 
 namespace hollowmere::health {
 namespace {
@@ -32,7 +33,7 @@ std::optional<PlantTime> PlantClock::read(HostTime now) const {
 
 protocol::Clock PlantClock::answer(std::optional<Micros> asked_us, HostTime now) const {
   return {asked_us, micros(read(now).value_or(PlantTime())),
-          std::max<Micros>(0, most_offset_us_ - offset_us_.value_or(0))};
+          std::max<Micros>(0, most_offset_us_ - offset_us_.value_or(0)), era_};
 }
 
 std::optional<PlantTime> PlantClock::reached(HostTime now) const {
@@ -94,6 +95,7 @@ void PlantClock::hear(const protocol::Clock& clock, TimeSource source, bool from
   const bool is_outdated = source > source_ || most_offset_us_ < *offset_us_;
   most_offset_us_ = protocol::corrected_offset(is_outdated ? kNever : most_offset_us_, clock, micros(now));
   source_ = source;
+  era_ = clock.era;
   if (from_leader) settles_at_.reset();
 }
 
@@ -107,10 +109,25 @@ void PlantClock::settle(HostTime now) {
   settles_at_.reset();
 }
 
+// Two restarts can go on from the same plant time, but hardly at the same reading of the host's clock too.
+void PlantClock::begin_era(HostTime now) {
+  era_ = simulator::mix(simulator::mix(micros(now)) + offset_us_.value_or(0)) | 1;
+}
+
+// 0 unless all who know the time name the same.
+std::uint64_t PlantClock::era_of_voters() const {
+  std::optional<std::uint64_t> era;
+  for (const auto& [boot, vote] : votes_) {
+    if (vote.offset_us) era = era.value_or(vote.era) == vote.era ? vote.era : 0;
+  }
+  return era.value_or(0);
+}
+
 void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
   if (is_sure() || logged == PlantTime()) {
     source_ = TimeSource::controller;
     settle(now);
+    if (era_ == 0) begin_era(now);
   } else if (source_ == TimeSource::none) {
     // What it decided by the log's time would lie in the past for the agents. But there may be no agent to ask.
     if (!waiting_since_) waiting_since_ = now;
@@ -125,13 +142,14 @@ void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
   raise(micros(logged) - micros(now));
 }
 
-void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now) {
+void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now, std::uint64_t era) {
   if (is_sure() && !settles_at_) return votes_.clear();
   if (!closes_at_) closes_at_ = now + timers::kLease;
   const auto [entry, is_new] = votes_.try_emplace(boot);
   if (is_new) last_voter_at_ = now;
   if (!vote) return;
   Vote& known = entry->second;
+  known.era = era;
   const Micros offset_us = micros(*vote) - micros(now);
   if (!known.offset_us || offset_us > *known.offset_us + micros(kAgreement)) {
     known.taken_at = now;
@@ -219,6 +237,8 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
     raise(micros(reached) - micros(now));
     resumed_at_ = now;
   }
+  // The leader names a new one.
+  era_ = agents_know ? era_of_voters() : 0;
   marks_.clear();
   source_ = TimeSource::agents;
 }

@@ -71,7 +71,7 @@ class PlantClock {
   void lead(PlantTime logged, HostTime now, const Reckoning& wall = {});
 
   // From an agent, which may have no clock yet.
-  void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now);
+  void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now, std::uint64_t era = 0);
   // What an earlier process of that agent has saved (protocol::TimeMark).
   void take_mark(std::uint64_t boot, PlantTime mark);
   [[nodiscard]] bool has_time_from(std::uint64_t boot) const;
@@ -87,6 +87,7 @@ class PlantClock {
     std::optional<Micros> offset_us;  // the greatest, since every heartbeat is late by its journey
     HostTime taken_at;
     bool is_confirmed = false;
+    std::uint64_t era = 0;
   };
 
   struct Doubt {
@@ -97,11 +98,14 @@ class PlantClock {
 
   void raise(Micros offset_us);
   void settle(HostTime now);
+  void begin_era(HostTime now);
+  [[nodiscard]] std::uint64_t era_of_voters() const;
   [[nodiscard]] std::vector<Micros> sorted_offsets(bool only_confirmed) const;
   [[nodiscard]] PlantTime reached_by_agents(std::size_t needed, HostTime now) const;
 
   TimeSource source_ = TimeSource::none;
   std::optional<Micros> offset_us_;
+  std::uint64_t era_ = 0;  // as in protocol::Clock
   Micros slew_us_ = 0;
   protocol::ClockFollower follower_;
   std::optional<std::uint64_t> followed_term_;  // if the last answer was its leader's
