@@ -24,4 +24,11 @@ One spec on trial can supersede another that has moved a state on. So a witness 
 
 **Tests.** `Endings.N1752*` and `Inquests.N1752*`.
 
-**What remains.** A witness leaves those older states out if its answer would pass 3 MiB, or after four such specs in one trial. They then begin anew, and the sink is told.
+## Any number of corrections
+
+A witness had set aside only four such specs, and left all of them out if its answer passed 3 MiB. The keeper too dropped its oldest state once it had 48.
+
+A witness now keeps, for each state, the last spec that had it, and sends each state's bytes once. Where a bound is still reached, the keeper and the witness give up the states whose lines began last.
+Those began on trial, and no abort needs them.
+
+**Tests.** `Inquests.N1752*` and `Keepers.N1752*`, with 100 corrections and with 24 states of 64 KiB.

@@ -10,11 +10,19 @@
 
 **Test.** `StateNaming.N1875*`.
 
-**What is left.** A change that is made before the upgrade has finished goes by position, as on 0.5.0.
-A second test of that name shows it, and is marked as expected to fail.
+## If its time comes during the upgrade
+
+Until the version rises, all keys go by position. So an upgraded keeper now matches the stages itself, when it first sends states back for another spec, and moves each state to its stage's new key. It does the same at an abort.
+The stages' agents and the controllers may be of either release.
+
+**Test.** `Keepers.N1875*`.
+
+**Cost.** During an upgrade the keeper saves the marks of its stages with their states.
+
+**What is left, and cannot be mended.** If the sink's agent is still of 0.5.0 at that time, the states go by position. The agents make an armed change without any controller, and the others may be old too, so no code of this release takes part.
+The same holds if the switch falls into that agent's restart for the upgrade. `StateNaming.N1875AlsoIf*` shows the keys that such an agent uses, and is marked as expected to fail.
 
 | Option, on paper | Against |
 |---|---|
 | Name the states before the version rises | An agent of 0.5.0 ignores the names. Between it and a new one no state would fit, and the chain would give no result. |
-| Let an upgraded keeper swap the states at the switch | The sink's agent may be one of those that are still old, and so may the leader. Then only 0.5.0's code runs. |
 | Abort such a change when an upgraded controller leads | A timed change that has been armed must be made, since the line's product changes with it. |

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <map>
 
+#include "model/state.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::carrier {
@@ -56,6 +57,36 @@ TEST_P(Inquests, N1752TakeAStateFromTheLastSpecOnTrialThatHadIt) {
   const StageStates states = verdict();
   ASSERT_EQ(states.size(), 2);
   EXPECT_EQ(find_state(states, kTracker)->name, 3);
+}
+
+TEST_P(Inquests, N1752DoSoAfterAnyNumberOfCorrections) {
+  const auto show_line = [&](NodeIndex node, Micros at_us, std::uint64_t key, Micros since_us, bool is_trial) {
+    const StageState state{.key = key, .name = static_cast<std::uint64_t>(at_us), .since_us = since_us};
+    witnesses.at(node).note({holding.grant->chain, kPlc}, {at_us, {state}}, is_trial);
+  };
+  show_line(kEdgeA, 2 * kSecond, kTracker, kSecond, false);
+  show_line(GetParam(), 3 * kSecond, kTracker, kSecond, true);
+  for (Micros step = 0; step < 100; ++step)
+    show_line(GetParam(), 4 * kSecond + step, kOther + step, 4 * kSecond + step, true);
+  const StageStates states = verdict();
+  ASSERT_NE(find_state(states, kTracker), nullptr);
+  EXPECT_EQ(find_state(states, kTracker)->name, 3 * kSecond);
+}
+
+TEST_P(Inquests, N1752AndWithTheLargestStates) {
+  for (std::uint64_t second = 2; second <= 5; ++second) {
+    Recollection seen{static_cast<Micros>(second) * kSecond};
+    // Each spec on trial leaves one more out.
+    for (std::uint64_t key = second; key < kMaxGraphStages + 2; ++key)
+      seen.returned.push_back({.key = key, .name = second, .bytes = std::string(kMaxStateBytes, 'x')});
+    witnesses.at(second == 2 ? kEdgeA : GetParam()).note({holding.grant->chain, kPlc}, seen, second > 2);
+  }
+  const StageStates states = verdict();
+  EXPECT_EQ(states.size(), kMaxGraphStages);
+  for (const StageState& state : states) {
+    EXPECT_EQ(state.name, std::min<std::uint64_t>(state.key, 5));
+    EXPECT_EQ(state.bytes.size(), kMaxStateBytes);
+  }
 }
 
 TEST_P(Inquests, TakeNoStateThatACommittedSpecHasLeftOut) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "model/graph.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::carrier {
@@ -78,6 +79,46 @@ class Keepers : public ::testing::Test {
   std::optional<Keeper> keeper;
   std::vector<protocol::Testimony> asked;
 };
+
+TEST_F(Keepers, N1875GiveEachStageItsOwnStateThoughTheLedgerHasNoNamesYet) {
+  service.feature_version = kStateRecordsVersion - 1;
+  const auto list = [&](const char* first, const char* second) {
+    Spec spec = *holding_with_state().spec;
+    spec.stages = {spec.stages[0], spec.stages[0], spec.stages[0]};
+    std::tie(spec.stages[0].name, spec.stages[1].name) = std::pair(first, second);
+    for (Stage& stage : std::span(spec.stages).first(2)) stage.from = {sent_by(spec.source)};
+    spec.stages[2].from = {made_by(0), made_by(1)};
+    spec.stages[2].state_bytes = 0;
+    holding.spec = hollowmere::testing::share(spec);
+    std::ignore = keeper ? keeper->to_return(holding, now) : attachment::Buffer();
+  };
+  const auto results = [&](std::uint64_t first_parent, std::uint64_t second_parent) {
+    return StageStates{{.key = state_key(holding, 0), .name = first_parent + 10, .parent = first_parent},
+                       {.key = state_key(holding, 1), .name = second_parent + 20, .parent = second_parent}};
+  };
+  list("left", "right");
+  start_process(kSecond);
+  list("left", "right");
+  keeper->keep(holding, results(0, 0), Content::frame);
+  start_process();
+  holding.is_candidate = true;
+  list("right", "left");
+  EXPECT_TRUE(keeper->continues(holding, results(20, 10)));
+  // The upgrade is finished, and the change is then aborted.
+  service.feature_version = kStateRecordsVersion;
+  list("right", "left");
+  holding.is_candidate = false;
+  list("left", "right");
+  EXPECT_TRUE(keeper->continues(holding, results(10, 20)));
+}
+
+TEST_F(Keepers, N1752KeepTheOldStateThroughAnyNumberOfTrialsThatSkip) {
+  start_process(kSecond);
+  keeper->keep(holding, child_of(0), Content::frame);
+  for (std::uint64_t trial = 1; trial <= 100; ++trial)
+    keeper->keep(holding, {{.key = trial, .name = 1, .since_us = now}}, Content::stage_skip);
+  EXPECT_TRUE(keeper->continues(holding, child_of(1)));
+}
 
 // The commit of a spec without state drops a witness, which is a break, while the ending's claim is on its way.
 TEST_F(Keepers, N1936KnowTheirOwnClaimAfterABreak) {

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "model/state.h"
+#include "model/state_names.h"
 #include "model/timers.h"
 
 namespace hollowmere::carrier {
@@ -120,6 +121,7 @@ void Keeper::take_over(StageStates states) {
   head_.life = known_->life;
   head_.untold_reset_us = head_.first_untold_us = std::nullopt;
   head_.last_return.reset();
+  head_.places.reset();
   kept_ = std::move(states);
   note_beginnings(kept_);
   inquest_.reset();
@@ -180,7 +182,39 @@ void Keeper::recount_cycles(const Spec& spec, Micros release_us) {
   }
 }
 
+// Until the upgrade is finished the ledger names no states, and each spec's keys go by its stages' positions. A timed
+// change that release 0.5.0 has admitted may list them in another order, so the states then change keys here.
+void Keeper::follow_stages(const protocol::HoldingView& holding) {
+  const bool goes_by_position = service_->feature_version != 0 && service_->feature_version < kStateRecordsVersion;
+  if ((!goes_by_position && !head_.places) || holding.stateful_since_us != head_.life) return;
+  StateNames places = states_of(*holding.spec);
+  const std::vector<std::size_t> stages = stages_with_state(*holding.spec);
+  for (std::size_t index = 0; index < stages.size(); ++index)
+    places.states[index].identity = state_key(holding, stages[index]);
+  const bool has_other_stages = head_.places && places != *head_.places;
+  if (has_other_stages) {
+    const std::vector<const NamedState*> earlier = predecessors_of(places, {&*head_.places, 1});
+    StageStates moved;
+    for (std::size_t index = 0; index < earlier.size(); ++index) {
+      if (const StageState* state = earlier[index] != nullptr ? find_state(kept_, earlier[index]->identity) : nullptr)
+        moved.emplace_back(*state).key = places.states[index].identity;
+    }
+    for (std::size_t index = 0; index < earlier.size(); ++index) {
+      if (earlier[index] == nullptr) continue;
+      std::erase_if(kept_, [&](const StageState& state) {
+        return state.key == earlier[index]->identity || state.key == places.states[index].identity;
+      });
+    }
+    kept_.insert(kept_.begin(), moved.begin(), moved.end());
+  }
+  // An abort may take them back after the upgrade.
+  const bool is_new = has_other_stages || !head_.places;
+  head_.places = goes_by_position || holding.is_candidate ? std::optional(std::move(places)) : std::nullopt;
+  if (is_new) save();
+}
+
 attachment::Buffer Keeper::to_return(const protocol::HoldingView& holding, Micros release_us) {
+  follow_stages(holding);
   recount_cycles(*holding.spec, release_us);
   StageStates states;
   for (const std::size_t stage : states_in(*holding.spec, sent_by(sink_))) {
@@ -242,7 +276,11 @@ void Keeper::keep(const protocol::HoldingView& holding, const StageStates& state
       ++next.emplace_back(state).skipped;
     }
   }
-  next.resize(std::min(next.size(), kMostKeptStates));
+  if (next.size() > kMostKeptStates) {
+    // An abort needs those from before the trial, whose lines are the oldest.
+    std::ranges::stable_sort(std::span(next).subspan(states.size()), {}, &StageState::since_us);
+    next.resize(kMostKeptStates);
+  }
   kept_ = std::move(next);
   note_beginnings(states);
   save();

@@ -78,8 +78,9 @@ class Keeper {
     std::optional<std::int64_t> next_claim;  // that it has asked for, and that the ledger may have by now
     std::optional<LastReturn> last_return;
     std::vector<StateEnding> unrecorded;  // of which the ledger has yet to hear
+    std::optional<StateNames> places;     // during an upgrade: the last spec's stages, with their keys as identities
     TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7,
-         next_claim = 8, unrecorded = 9);
+         next_claim = 8, unrecorded = 9, places = 10);
   };
   // What the last grant has said of the ledger.
   struct Known {
@@ -94,6 +95,7 @@ class Keeper {
   void note_ending(const StageState& state, Micros instance_us);
   // These are the newest states.
   void take_over(StageStates states);
+  void follow_stages(const protocol::HoldingView& holding);
   void recount_cycles(const Spec& spec, Micros release_us);
   void save();
   void note_beginnings(const StageStates& states);

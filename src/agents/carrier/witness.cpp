@@ -17,8 +17,6 @@ constexpr Micros kLongestBurst = 10 * kMillisecond;
 constexpr std::size_t kLongestAnswer = kMostKeptStates * kMaxStateBytes;
 // A choice matters for a period or two. This only bounds what a neighbour can make a witness remember.
 constexpr std::size_t kMostChosen = 4 * kMostKeptStates;
-// Each further one takes a spec that supersedes another on trial.
-constexpr std::size_t kMostSetAside = 4;
 
 auto rank_of(const Recollection::Made& one) { return std::pair(one.deadline_us, one.state.name); }
 
@@ -45,6 +43,66 @@ Recollection without_replaced_bytes(Recollection known) {
     if (std::ranges::any_of(known.made, is_its_child)) state.bytes.clear();
   }
   return known;
+}
+
+// The keys of the states in it, some of them twice.
+std::vector<std::uint64_t> keys_of(const Recollection& known) {
+  std::vector<std::uint64_t> keys;
+  for (const StageState& state : known.returned) keys.push_back(state.key);
+  for (const Recollection::Made& one : known.made) keys.push_back(one.state.key);
+  return keys;
+}
+
+Micros oldest_line_us(const Recollection& known) {
+  Micros since_us = kNever;
+  for (const StageState& state : known.newest()) since_us = std::min(since_us, state.since_us);
+  return since_us;
+}
+
+// An abort needs the states from before the trial, whose lines are the oldest. The first tells when the trial began.
+void drop_youngest(std::vector<Recollection>& set_aside) {
+  const auto youngest = std::ranges::max_element(set_aside.begin() + 1, set_aside.end(), {}, oldest_line_us);
+  for (Recollection& earlier : std::span(set_aside.begin(), youngest)) {
+    std::erase_if(earlier.returned, [&](const StageState& state) { return youngest->has_seen(state.key); });
+    std::erase_if(earlier.made, [&](const Recollection::Made& one) { return youngest->has_seen(one.state.key); });
+  }
+  set_aside.erase(youngest);
+}
+
+// An inquest takes each state from the last that has it. No keeper has more states than are left here.
+void set_aside_too(std::vector<Recollection>& set_aside, const Recollection& last) {
+  set_aside.push_back(last);
+  for (std::size_t index = set_aside.size() - 1; index-- > 1;) {
+    const auto is_seen_later = [&](std::uint64_t key) {
+      return std::ranges::any_of(std::span(set_aside).subspan(index + 1),
+                                 [&](const Recollection& later) { return later.has_seen(key); });
+    };
+    if (std::ranges::all_of(keys_of(set_aside[index]), is_seen_later))
+      set_aside.erase(set_aside.begin() + static_cast<std::ptrdiff_t>(index));
+  }
+  if (set_aside.size() > kMostKeptStates) drop_youngest(set_aside);
+}
+
+// Nor does an inquest take a state that has come back since.
+void clear_outdated_bytes(Recollection& known, const Recollection& later) {
+  const auto clear = [&](StageState& state, Micros until_us) {
+    if (until_us < later.returned_us && find_state(later.returned, state.key) != nullptr) state.bytes.clear();
+  };
+  for (StageState& state : known.returned) clear(state, known.returned_us);
+  for (Recollection::Made& one : known.made) clear(one.state, one.deadline_us - 1);
+}
+
+std::string answer_from(const Recollection& latest, std::vector<Recollection> set_aside) {
+  for (;; set_aside.size() > 1 ? drop_youngest(set_aside) : set_aside.clear()) {
+    std::string answer = encode(without_replaced_bytes(latest));
+    for (std::size_t index = 0; index < set_aside.size(); ++index) {
+      Recollection one = without_replaced_bytes(set_aside[index]);
+      for (const Recollection& later : std::span(set_aside).subspan(index + 1)) clear_outdated_bytes(one, later);
+      clear_outdated_bytes(one, latest);
+      answer += encode(one);
+    }
+    if (answer.size() <= kLongestAnswer || set_aside.empty()) return answer;
+  }
 }
 
 }  // namespace
@@ -114,8 +172,7 @@ void Witness::note(Key key, Recollection seen, bool is_trial) {
   auto& [latest, set_aside] = memory_[key];
   // An older keeper tells of no ending.
   if (is_trial && feature_version_ >= kStateRecordsVersion) {
-    if (set_aside.empty() || leaves_a_state_out(seen, latest)) set_aside.push_back(latest);
-    if (set_aside.size() > kMostSetAside) set_aside.erase(set_aside.begin());
+    if (set_aside.empty() || leaves_a_state_out(seen, latest)) set_aside_too(set_aside, latest);
   } else if (seen.returned_us >= latest.returned_us) {
     set_aside.clear();
   } else if (!set_aside.empty()) {
@@ -155,11 +212,8 @@ void Witness::answer(const Moment& now, std::vector<protocol::Testimony>& answer
   for (; next_answer_local() <= now.local; asked_.pop_front()) {
     protocol::Testimony& testimony = answers.emplace_back(asked_.front());
     const auto found = memory_.find({testimony.chain, testimony.sink});
-    const Memory memory = found == memory_.end() ? Memory() : found->second;
-    testimony.answer = encode(without_replaced_bytes(memory.latest));
-    std::string older;
-    for (const Recollection& one : memory.set_aside) older += encode(without_replaced_bytes(one));
-    if (testimony.answer->size() + older.size() <= kLongestAnswer) *testimony.answer += older;
+    testimony.answer =
+        found == memory_.end() ? answer_from({}, {}) : answer_from(found->second.latest, found->second.set_aside);
     testimony.remembers_from_us = std::max(now.plant - (now.local - began_local_), forgotten_us_);
     next_answer_local_ =
         std::max(next_answer_local_, now.local - kLongestBurst) + std::ssize(*testimony.answer) / kAnswerBytesPerMicro;
