@@ -30,11 +30,13 @@ enum class Likeness : std::uint8_t {
   name_and_inputs,
   name_sources_and_depth,
   name_and_sources,
+  sources_and_depth,
   name_or_source,
   program
 };
-constexpr std::array kLikenesses{Likeness::name_and_inputs, Likeness::name_sources_and_depth,
-                                 Likeness::name_and_sources, Likeness::name_or_source, Likeness::program};
+constexpr std::array kLikenesses{Likeness::name_and_inputs,  Likeness::name_sources_and_depth,
+                                 Likeness::name_and_sources, Likeness::sources_and_depth,
+                                 Likeness::name_or_source,   Likeness::program};
 
 bool are_alike(Likeness likeness, const NamedState& one, const NamedState& other) {
   if (one.program != other.program) return false;
@@ -43,9 +45,11 @@ bool are_alike(Likeness likeness, const NamedState& one, const NamedState& other
     case Likeness::name_and_inputs:
       return one.name == other.name && one.inputs == other.inputs;
     case Likeness::name_sources_and_depth:
-      return one.name == other.name && one.sources == other.sources && one.depth == other.depth;
+      return one.name != 0 && one.name == other.name && one.sources == other.sources && one.depth == other.depth;
     case Likeness::name_and_sources:
       return one.name != 0 && one.name == other.name && share_a_source;
+    case Likeness::sources_and_depth:
+      return (one.name == 0 || other.name == 0) && one.sources == other.sources && one.depth == other.depth;
     case Likeness::name_or_source:
       return (one.name != 0 && one.name == other.name) || share_a_source;
     case Likeness::program:
@@ -56,6 +60,13 @@ bool are_alike(Likeness likeness, const NamedState& one, const NamedState& other
 
 bool has_program_once(const StateNames& names, ProgramKey program) {
   return std::ranges::count(names.states, program, &NamedState::program) == 1;
+}
+
+// Depth is only a position among these, so it tells nothing once their number has changed.
+std::ptrdiff_t count_in_row_with(const StateNames& names, const NamedState& state) {
+  return std::ranges::count_if(names.states, [&](const NamedState& one) {
+    return one.program == state.program && one.sources == state.sources;
+  });
 }
 
 bool is_taken(const Predecessors& found, const NamedState& old) {
@@ -72,6 +83,8 @@ void match(Likeness likeness, const StateNames& names, const StateNames& earlier
     const NamedState& state = names.states[index];
     const bool is_only_one = has_program_once(names, state.program) && has_program_once(earlier, state.program);
     if (likeness == Likeness::program && !is_only_one) continue;
+    if (likeness == Likeness::sources_and_depth && count_in_row_with(names, state) != count_in_row_with(earlier, state))
+      continue;
     for (const NamedState& old : earlier.states) {
       if (are_alike(likeness, state, old)) pairs.emplace_back(index, &old);
     }

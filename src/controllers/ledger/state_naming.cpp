@@ -1,5 +1,6 @@
 #include "ledger/state_naming.h"
 
+#include <fmt/core.h>
 #include <algorithm>
 #include <functional>
 
@@ -70,6 +71,22 @@ void end_states_of_former_sinks(const Draft& chain, std::span<StateNames> former
   }
 }
 
+// Likewise, a timed spec must not find what the chain has left at a sink since that spec was set. The last frames
+// to that sink still need their states' identities.
+void rename_states_left_behind(const Draft& chain, std::span<StateNames> in_use) {
+  if (chain.immediate || chain.committed.state != State::running || !chain.timed || !chain.timed->version) return;
+  const StateNames* timed = find_names(in_use, states_of(*chain.timed->version->spec));
+  if (timed == nullptr) return;
+  for (std::size_t index = 0; NamedState & state : in_use[timed - in_use.data()].states) {
+    const auto has_its_sink = [&](const Holding& holding) {
+      return std::ranges::count(sinks_of(*holding.spec), state.sink, &Sink::node) > 0;
+    };
+    if (std::ranges::none_of(chain.committed.grants, has_its_sink))
+      state.identity = key_of_name(fmt::format("{}\n{}\nlater", chain.committed.generation, index));
+    ++index;
+  }
+}
+
 // By stage of the new spec.
 std::vector<std::optional<std::size_t>> preceding_stages(const Spec& old, const Spec& spec) {
   const StateNames earlier = states_of(old);
@@ -110,6 +127,7 @@ void note_state_names(const Tables& tables, const Chain* before, Draft& chain) {
   for (const StateNames& former : recorded) add_if_new(names, former);
   names.resize(std::min(names.size(), in_use + kMostFormerSpecs));
   end_states_of_former_sinks(chain, std::span(names).subspan(in_use));
+  rename_states_left_behind(chain, std::span(names).first(in_use));
   chain.state_names = std::move(names);
 }
 
