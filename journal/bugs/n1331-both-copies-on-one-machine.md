@@ -1,6 +1,6 @@
 # N1331: a stage on its sink's host lost its state with that machine
 
-It is what remained of [N971](n971-state-lost-in-a-boot.md), and was found by reading. **A new spec can no longer have it. A chain that release 0.5.0 has admitted so has it until its owner adds the copy.**
+It is what remained of [N971](n971-state-lost-in-a-boot.md), and was found by reading. **A new spec can no longer have it. A chain that release 0.5.0 has admitted so gets its copy after the upgrade, and has it only if none fits.**
 
 **Cause.** The keeper and its only witness were one process, and the result reached the PLC without passing another machine. A spec could ask for that with an `on` that named only that host, and a new plant could bring it about.
 
@@ -17,11 +17,18 @@ The pilot's tracker runs on another server, which fits at its full size. With li
 
 ## Chains that 0.5.0 has admitted
 
-Their grants have neither room nor time for a second machine, so only a new spec can protect them. The owner adds the copy's line to the spec, and the state goes on.
+Their grants have neither room nor time for a second machine, so only a new spec can protect them. Once the upgrade is finished, the leader puts each again with the copy, as a client would (`admission/late_copies.h`).
+A refusal or a failed trial leaves the chain as it was. We had first left that to the owner, since nobody has ordered such a change. But a state that one failure ends is worse.
 
-| Way to do that unasked | Against |
+**Tests.** `PinnedTrackerOfAnOlderRelease.N1331*`. The simulation's rule that no request takes effect twice now knows this one put.
+
+**Cost.** The chain then needs a second server, so on a plant with two it stops with either. Its later specs must have time for the copy.
+
+**What is left.** With one server, or a loop that has no time for another machine, the chain runs on and loses its state with its host. The sink is told. The last of those tests shows it, and is marked as expected to fail.
+A state outlasts its machine only if another has it before the sink hears the result, and there it has no other, or no time.
+
+| Way around that | Against |
 |---|---|
-| Add the copy at the upgrade, or at the next put | That is a change with a trial, which nobody has ordered. If the loop does not fit, every changeover that names the chain would be refused. |
 | Send a copy one way, unbooked | If it is lost and the power fails, the other machine has an older state, and cannot tell. That would turn a loss of which the sink is told into a wrong state of which it is not. |
 | Wait for an answer to that copy, or sync it to the host's disk | No proof covers that time, so frames of a healthy chain would be late. |
 | Shorten the loop, since the state never really crosses the PLC's own cable | That saves 5 ms of the slow pilot's 36. We tried it with smaller declared stalls in `schedule`. Even 12 ms less did not let both chains fit. |

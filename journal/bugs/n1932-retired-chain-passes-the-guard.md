@@ -6,6 +6,6 @@
 
 **Cause.** The exception for [chains that 0.5.0 has admitted](n1331-both-copies-on-one-machine.md) went by the list of witnesses, which only says that the stage has once run there.
 
-**Fix.** The exception holds only while one of the chain's present specs has no witness on another machine. Any other put gets the copy.
+**Fix.** The exception holds only for a chain that has run so since it was last retired ([N1933](n1933-undo-of-a-pinned-state.md)). Any other put gets the copy.
 
 **Test.** `PowerLossOfAHost.N1331LeavesAChainThatRunsThereItsChanges`.

@@ -1,13 +1,15 @@
-# N1933, open: a stage that 0.5.0 pinned on a plant's only server cannot come back
+# N1933: a stage that 0.5.0 had pinned on its sink's host could not come back
 
 **Found by** an independent tester, which is a model.
 
-**How it shows.** After the upgrade, such a chain gets a spec without that stage. Its undo file is then refused as `impossible`.
+**How it showed.** After the upgrade, such a chain on a plant with one server got a spec without that stage. Its undo file was then refused as `impossible`.
 
-**Cause.** It is the price of [N1331](n1331-both-copies-on-one-machine.md). To the ledger the undo is a new spec whose state one failure would lose. With a second edge node it gets a copy, and is admitted if its loop fits.
+**Cause.** To the ledger the undo was a new spec whose state one failure would lose ([N1331](n1331-both-copies-on-one-machine.md)).
 
-**What was tried.** The exception for chains of 0.5.0 once lasted for as long as the stage had ever run on that host. That let new chains through too ([N1932](n1932-retired-chain-passes-the-guard.md)).
+**Fix.** The ledger records the sinks for which a chain has run so (`ChainRecord::sinks_without_copy`). The chain may go back to such a spec until it is retired, or has had a copy. If a copy fits, the leader then adds it.
 
-**What to do.** Give the plant a second edge node, or the sink an agent of its own.
+**What failed before.** The exception once went by the list of witnesses, which let new chains through too ([N1932](n1932-retired-chain-passes-the-guard.md)).
 
-**Test.** `PowerLossOfAHost.N1331CannotBeTheOnlyMachineWithAState` requires the refusal.
+**Test.** `PinnedTrackerOfAnOlderRelease.N1933*`.
+
+**Cost.** One more stored field, from feature version 5 on. A chain that is retired and put again is a new one, and is refused as before.

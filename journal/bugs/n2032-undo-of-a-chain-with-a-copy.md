@@ -6,7 +6,7 @@
 
 **Cause.** The file expects the spec that was sent, and the ledger has that spec with one more stage.
 
-**Fix.** `apply` takes a stored spec that only adds the copy for the one that the file expects.
+**Fix.** `apply` takes a stored spec that only adds the copy for the one that the file expects. Since [N2037](n2037-sent-spec-lacks-the-copy.md), all comparisons do.
 
 **A wrong guess.** I first mended the controller's comparison, but the command compares before it sends anything.
 

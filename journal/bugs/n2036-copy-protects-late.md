@@ -1,9 +1,13 @@
-# N2036, open: an added copy protects only after about a second
+# N2036: an added copy protected only after about a second
 
 **Found by** an independent tester, which is a model.
 
 **How it showed.** The host lost power 0.3 s after the commit, and the state began anew. The sink was told.
 
-**Cause.** By reading: the host is still a witness until its old grant has drained.
+**Cause.** The host stayed a witness until its old grant was freed, and for a margin after that. Having lost its memory, it might have hidden a newer state.
 
-No fix has been tried, and it has no marked test.
+**Fix.** Once the sources have confirmed the end of a replaced spec, the ledger records the deadline of the host's last frame (`StateWitness::last_due_us`). A return from then on shows all that the host has made.
+
+**Test.** `PinnedTrackerOfAnOlderRelease.N2036*` cuts the power a few milliseconds after the commit.
+
+**Cost.** One more field for a witness, from feature version 5 on.

@@ -228,6 +228,22 @@ class Counter(harness.TestCase):
         self.cluster.cli("apply", "-f", undo)
         self.assertEqual(self.cluster.status("c")["spec"], before)
 
+    def test_n2037_such_a_chain_is_known_by_the_spec_that_was_sent(self):
+        layout = plant(camera={"stall": "host"}, plc={"host": ["edge-3"]}, passive=True, buffer_bytes=4_000_000)
+        spec = chain()
+        spec["stages"][0]["on"] = ["edge-3"]
+        self.run_chain(spec, layout)
+        self.settled_node()
+        self.cluster.cli("apply", "-f", self.write("later.json", {**spec, "priority": 7}), "--at", "+1h")
+        self.cluster.cli("apply", "-f", self.write("same.json", spec), "--at", self.cluster.status("c")["next"]["at"])
+        self.assertNotIn("next", self.cluster.status("c"))
+
+        changes = [{"op": "put", "chain": {**spec, "priority": priority}} for priority in (6, 7)]
+        self.settled_node()
+        header = {"If-Match": str(self.cluster.get("/v1/ledger")["revision"])}
+        answer = self.cluster.request("POST", "/v1/changeovers", {"changes": changes, "atomic": False}, 0, header).body
+        self.assertEqual([result.get("reason") for result in answer["results"]], [None, None])
+
     def test_a_new_program_begins_empty_and_a_state_that_is_too_large_fails_its_trial(self):
         self.run_chain(chain())
         other = self.python(PYTHON_COUNTER, "edge-1", "other", stdout=subprocess.PIPE, text=True)

@@ -94,6 +94,24 @@ TEST_F(StateNaming, LetsALinesOnlyTrackerChangeItsCamera) {
   EXPECT_THAT(put({{"", 3}, {"", 2}}), ElementsAre(Not(first[0]), first[0]));
 }
 
+TEST_F(StateNaming, N2080GuessesNothingIfALineGetsOrLosesOneOfSeveralUnnamedTrackers) {
+  const Stage track{.program = "track", .state_bytes = 8};
+  const Stage model{.program = "m"};
+  const auto line = [](std::vector<Stage> stages) { return Spec{.source = 1, .sink = 9, .stages = std::move(stages)}; };
+  const Spec two = line({track, model, track});
+  const Spec one = line({model, track});
+  EXPECT_TRUE(has_unclear_predecessor(two, one, 1));
+  EXPECT_TRUE(has_unclear_predecessor(one, two, 0));
+  EXPECT_EQ(predecessor_of(two, line({model, track, model, track}), 3), 2);
+
+  // With names, given in a step of their own, it is clear.
+  Spec named = two;
+  std::tie(named.stages[0].name, named.stages[2].name) = std::pair("first", "second");
+  EXPECT_EQ(predecessor_of(two, named, 0), 0);
+  EXPECT_EQ(predecessor_of(two, named, 2), 2);
+  EXPECT_EQ(predecessor_of(named, line({model, named.stages[2]}), 1), 2);
+}
+
 TEST_F(StateNaming, GivesASpecThatIsPutAgainItsOwn) {
   const Identities first = admit({{"a", 1}, {"b", 2}});
   EXPECT_THAT(put({{"a", 1, "broken"}, {"b", 2}}), ElementsAre(_, first[1]));
@@ -175,6 +193,26 @@ TEST(StateLimits, N1561HoldForALoneChainIfAStageFollowsTheOneWithState) {
   EXPECT_THAT(limits(), ElementsAre(8, 0));
   larger.stages.pop_back();
   EXPECT_THAT(limits(), ElementsAre());
+}
+
+TEST(StateLimits, N2082HoldIfAResultLeavesAProgramUntried) {
+  const Spec old{
+      .source = 1, .sink = 9, .stages = {{.program = "join"}, {.out_bytes = 4, .program = "track", .state_bytes = 8}}};
+  const auto limits_with = [&](void (*alter)(Spec&)) {
+    Spec larger = old;
+    larger.stages[1].state_bytes *= 2;
+    alter(larger);
+    const Version next{.spec = share(larger), .generation = 2};
+    Chain chain;
+    chain.spares_old_states = true;
+    chain.versions = std::make_shared<const Versions>(
+        Versions{{.spec = share(old), .generation = 1}, Candidate{.is_alone = true, .version = next}});
+    return state_limits_of(chain, {.generation = 2, .spec = next.spec, .is_candidate = true});
+  };
+  EXPECT_THAT(limits_with([](Spec&) {}), ElementsAre());
+  EXPECT_THAT(limits_with([](Spec& spec) { spec.stages[0].min_inputs = 1; }), ElementsAre(0, 8));
+  EXPECT_THAT(limits_with([](Spec& spec) { spec.standby = true; }), ElementsAre(0, 8));
+  EXPECT_THAT(limits_with([](Spec& spec) { spec.stages[1].out_bytes *= 2; }), ElementsAre(0, 8));
 }
 
 }  // namespace

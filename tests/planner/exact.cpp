@@ -32,7 +32,7 @@ class PathFinder {
 
   void compute(NodeIndex node, std::size_t stage) {
     if (stage == spec_.stages.size() || !analysis::has_labels(plant_.nodes()[node], spec_.stages[stage]) ||
-        !analysis::allows(spec_.stages[stage], node)) {
+        !analysis::allows(plant_, spec_.stages[stage], node)) {
       return;
     }
     path_.push_back(node_resource(node));

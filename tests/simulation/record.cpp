@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "controller/log_entry.h"
 #include "model/graph.h"
+#include "model/state_copy.h"
 #include "simulation/small_plant.h"
 #include "support/recorded_log.h"
 
@@ -123,7 +124,13 @@ void Record::apply(const ledger::Command& command, bool more_follow) {
                    item.generation, item.grants.size());
   }
   const std::vector<std::uint32_t> serials = serials_in(&command);
-  world_.require(revision() == before || serials.empty() ||
+  // The leader puts a spec of release 0.5.0 again, to give it the copy that it lacks.
+  const auto adds_a_copy = [&] {
+    const auto* put = std::get_if<ledger::Put>(&action_of<ledger::Decide>(&command)->steps.front());
+    const ChainPtr was = put != nullptr && serials.size() == 1 ? status_at(put->spec->id, before) : nullptr;
+    return was && put->if_match == was->revision && with_copy(*was->spec) == *put->spec;
+  };
+  world_.require(revision() == before || serials.empty() || adds_a_copy() ||
                      !std::ranges::all_of(serials, std::bind_front(&Record::was_admitted, this)),
                  "the request for spec {} took effect twice", fmt::join(serials, ", "));
   take_changes(&command, outcome);

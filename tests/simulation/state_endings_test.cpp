@@ -94,6 +94,91 @@ TEST_P(Endings, AStateThatASupersededTrialHasMovedOnIsNotTakenBack) {
   EXPECT_EQ(beginnings(), 2) << "one for each stage";
 }
 
+// A timed change is set while the chain runs.
+class TimedStates : public Endings {
+ protected:
+  Instant set_for_later(const Spec& next, Micros delay_us) {
+    const Instant at = plant.instant_in(delay_us);
+    const RefusalPtr refusal = plant.changeover({plant.step(next)}, at).refusal;
+    EXPECT_FALSE(refusal) << refusal->message;
+    return at;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TimedStates, ::testing::Values(0, 1));
+
+TEST_P(TimedStates, N2083ADeadNodeThatHasYetToRunTheStageHidesNoState) {
+  spec.stages[0].on = spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  spec.stages[1].on = {edge_of(2)};
+  set_for_later(spec, 3'600 * kSecond);
+  plant.run(kSecond);
+  plant.agents.kill(plant.agents.host_of(edge_of(2)), false);
+  plant.breakdowns.inflict(Breakdowns::Kind::cut_management, edge_of(2));
+  plant.run(3 * kSecond);
+  cut_power();
+  boot_after(kMillisecond);
+  expect_it_goes_on();
+}
+
+TEST_P(TimedStates, N2083ButItCountsFromItsTimeOnThoughNoControllerWorks) {
+  spec.stages[0].on = spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  spec.stages[1].on = {edge_of(2)};
+  set_for_later(spec, 4 * kSecond);
+  plant.run(2 * kSecond);
+  lose_controllers();
+  plant.run(3 * kSecond);
+  cut_power();
+  plant.controllers.group.start_all();
+  boot_after(kMillisecond);
+  expect_it_goes_on();
+}
+
+TEST_P(TimedStates, N2085ARetireEndsTheStateThoughAPutWasSetDuringItsTrial) {
+  start(spec);
+  plant.stop_line(camera_of(1));
+  Spec other = plant.line("other", "other0", 1);
+  other.deadline_us = spec.deadline_us;
+  const ChangeId change = plant.changeover({ledger::Retire{"strip"}, plant.step(other)}).changes.at(0);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::trial);
+  Spec without = spec;
+  without.stages.pop_back();
+  set_for_later(without, 3'600 * kSecond);
+  plant.start_line(camera_of(1));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.state_of(change), ChangeState::committed);
+  expect_commit(plant.put(spec));
+  EXPECT_EQ(beginnings(), 2);
+}
+
+TEST_P(TimedStates, N2086ATimedSpecFindsNoOldStateAtAFormerSink) {
+  start(spec);
+  spec.params = R"({"recipe":2})";
+  set_for_later(spec, 8 * kSecond);
+  spec.params = R"({"recipe":3})";
+  spec.sink = plc_of(1);
+  expect_commit(interrupt(spec));
+  ASSERT_EQ(beginnings(), 2);
+  plant.run(6 * kSecond);
+  ASSERT_EQ(plant.status("strip")->spec->sink, plc_of(0));
+  EXPECT_EQ(beginnings(), 3);
+}
+
+TEST_P(TimedStates, N2084TheWayBackToAnEarlierPhaseLosesNoFrame) {
+  spec.release_us = 0;
+  start(spec);
+  spec.release_us = spec.period_us * 3 / 4;
+  const ChangeId change = begin_open_trial(spec);
+  plant.run(2 * kSecond);
+  plant.cancel(change);
+  const Script::Words words = plant.hears("strip", 2 * kSecond);
+  ASSERT_EQ(words.back(), "track0");
+  EXPECT_EQ(beginnings(), 1);
+  expected_failure("N2084", words == Script::Words{"track0"});
+}
+
 // Each of these loses a keeper's notices on every grant, and its machine's power at once after that.
 class LostNotices : public Endings {
  protected:

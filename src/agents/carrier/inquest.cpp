@@ -15,7 +15,8 @@ Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions
   const std::int32_t stated_bytes = state_bytes_in(*holding.spec, sent_by(sink));
   const std::size_t bytes = stated_bytes > 0 ? stated_bytes : kMaxStateBytes;  // else they are another spec's states
   for (const StateWitness& witness : holding.state_witnesses) {
-    if (witness.sink != sink) continue;
+    // A timed spec's node has made no state before its time, and makes none while this lasts.
+    if (witness.sink != sink || witness.since_us > now.plant + margin_us_) continue;
     message.witness = witness.node;
     const auto same = std::ranges::find(summoned_, witness.node, [](const Summoned& one) { return one.witness.node; });
     summoned_.push_back({witness, witness.until_us,
@@ -24,7 +25,7 @@ Inquest::Inquest(const protocol::HoldingView& holding, NodeIndex sink, Questions
 }
 
 bool Inquest::may_hide_newer(const Summoned& one, const Recollection& known) const {
-  return one.unknown_until_us > one.witness.since_us &&
+  return one.unknown_until_us > one.witness.since_us && one.witness.last_due_us > known.returned_us &&
          one.unknown_until_us > std::max<Micros>(known.returned_us, 0) - margin_us_;
 }
 

@@ -11,23 +11,9 @@
 #include "cli/timed.h"
 #include "cli/wording.h"
 #include "format/text.h"
-#include "model/state_copy.h"
 
 namespace hollowmere::cli {
 namespace {
-
-// The cluster may have stored a spec with one more stage than was sent, from which a sink then has its results.
-bool only_adds_the_copy(const Spec& sent, Spec stored) {
-  if (stored.stages.empty() || !is_copy(stored.stages.back()) || stored.other_sinks.size() != sent.other_sinks.size())
-    return false;
-  stored.stages.pop_back();
-  if (stored.sink_from == Message::none) stored.sink_from = sent.sink_from;
-  for (std::size_t index = 0; index < sent.other_sinks.size(); ++index) {
-    Message& from = stored.other_sinks[index].from;
-    if (from == Message::none) from = sent.other_sinks[index].from;
-  }
-  return stored == sent;
-}
 
 namespace json = boost::json;
 using client::field_of;
@@ -113,15 +99,12 @@ void Changeover::require_fresh() {
     if (item.is_later && item.earlier != nullptr) continue;
     client::Change present;
     if (item.change.if_spec || item.change.if_match == 0) pin(present, item.before, *plant_);
-    if (item.change.if_spec && present.if_spec && only_adds_the_copy(*item.change.if_spec, *present.if_spec))
-      item.change.if_spec = present.if_spec;
-    const auto has = [&](const SpecPtr& spec) { return present.if_spec && *present.if_spec == *spec; };
+    const auto has = [&](const SpecPtr& spec) { return are_same(present.if_spec, spec); };
     const auto now = static_cast<Revision>(integer_of(item.before, "revision"));
     // What this change is to replace is only set for a time, and would still come.
     const std::optional<client::Next> next =
         item.change.if_spec || item.change.if_match == 0 ? client::next_of(item.before, *plant_) : std::nullopt;
-    const bool is_early =
-        next && (next->spec ? item.change.if_spec && *item.change.if_spec == *next->spec : !item.change.if_spec);
+    const bool is_early = next && are_same(item.change.if_spec, next->spec);
     const bool as_good_as_new = item.change.if_match == 0 && present.if_match == 0;
     if ((item.change.if_match.value_or(now) == now || as_good_as_new) &&
         (!item.change.if_spec || has(item.change.if_spec))) {

@@ -7,6 +7,7 @@
 
 #include "cli/wording.h"
 #include "client/calls.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::cli {
 
@@ -67,7 +68,7 @@ inline bool has_left(const boost::json::value& change, std::string_view id) {
   return std::ranges::count(client::list_of(change, "left"), boost::json::value(id)) > 0;
 }
 
-inline bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? *a == *b : a == b; }
+inline bool are_same(const SpecPtr& a, const SpecPtr& b) { return a && b ? are_same_but_for_copy(*a, *b) : a == b; }
 
 inline bool lacked_room(const boost::json::value& result) {
   const std::string reason = client::text_of(result, "reason");

@@ -8,6 +8,7 @@
 #include "model/seats.h"
 #include "model/segment.h"
 #include "model/state.h"
+#include "model/state_copy.h"
 #include "model/walk.h"
 #include "model/ways.h"
 
@@ -255,12 +256,14 @@ bool has_labels(const Node& node, const Stage& stage) {
   });
 }
 
-bool allows(const Stage& stage, NodeIndex node) {
+bool allows(const Plant& plant, const Stage& stage, NodeIndex node) {
+  if (const std::optional<NodeIndex> sink = sink_avoided_by(plant, stage)) return !keeps_states_of(plant, *sink, node);
   return stage.on.empty() || std::ranges::find(stage.on, node) != stage.on.end();
 }
 
 bool may_run(const Plant& plant, const Stage& stage, NodeIndex node) {
-  return plant.nodes()[node].kind == NodeKind::edge && allows(stage, node) && has_labels(plant.nodes()[node], stage);
+  return plant.nodes()[node].kind == NodeKind::edge && allows(plant, stage, node) &&
+         has_labels(plant.nodes()[node], stage);
 }
 
 std::optional<std::string> path_fault(const Plant& plant, const Spec& spec, const Grant& grant) {

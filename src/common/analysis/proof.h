@@ -16,7 +16,7 @@ inline constexpr std::int64_t kMaxHopSlots = 1 << 20;
 inline constexpr std::size_t kMaxHops = 1 << 15;
 
 bool has_labels(const Node& node, const Stage& stage);
-bool allows(const Stage& stage, NodeIndex node);
+bool allows(const Plant& plant, const Stage& stage, NodeIndex node);
 // It is an edge node, and both of those hold.
 bool may_run(const Plant& plant, const Stage& stage, NodeIndex node);
 

@@ -293,6 +293,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
       field.fail(R"(needs a protection of "edge", "full" or "zone", which says what is to be survived)");
   });
   if (is_graph && mistakes.empty()) mistakes.attempt([&] { connect_graph(read.fields(), plant, spec); });
+  if (mistakes.empty()) place_copies(spec);
   if (mistakes.empty()) mistakes.attempt([&] { check_states(read.fields(), plant, spec); });
   // Whoever gave the id knows which chain it is.
   mistakes.raise_for("chain", id.empty() ? std::string_view(spec.id) : "");

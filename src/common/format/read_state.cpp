@@ -9,6 +9,7 @@
 #include "format/real.h"
 #include "format/text.h"
 #include "model/state.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::format {
 namespace {
@@ -93,6 +94,13 @@ std::string read_params(const Field& field) {
   if (text.size() > kMaxParamsBytes)
     field.fail(fmt::format("takes {} bytes as JSON without spaces; the limit is {}", text.size(), kMaxParamsBytes));
   return text;
+}
+
+void place_copies(Spec& spec) {
+  for (std::size_t index = 0; index < spec.stages.size(); ++index) {
+    Stage& stage = spec.stages[index];
+    if (is_copy(stage) && stage.state_bytes > 0 && stage.on.empty()) stage.on = {keeper_of(spec, index).node};
+  }
 }
 
 void check_states(const Fields& fields, const Plant& plant, const Spec& spec) {

@@ -6,6 +6,7 @@
 #include "format/put.h"
 #include "format/write.h"
 #include "model/graph.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::format {
 namespace {
@@ -43,7 +44,7 @@ void write_stage(std::string& out, const Stage& stage, const Spec& spec, const P
   put_times(out, R"({"wcet_us":)", stage.wcet_us, stage.batch_us);
   put(out, R"(,"out_bytes":)", stage.out_bytes);
   if (!stage.needs.empty() || stage.written.has(Written::needs)) put(out, R"(,"needs":)", stage.needs);
-  put_ids(out, R"(,"on":)", stage.on, plant.nodes());
+  if (!sink_avoided_by(plant, stage)) put_ids(out, R"(,"on":)", stage.on, plant.nodes());
   if (stage.startup_us != 0 || stage.written.has(Written::startup)) put(out, R"(,"startup_us":)", stage.startup_us);
   if (!stage.wcet_us_on.empty() || stage.written.has(Written::wcet_us_on)) {
     out += R"(,"wcet_us_on":{)";

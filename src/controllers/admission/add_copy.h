@@ -4,8 +4,11 @@
 
 namespace hollowmere::admission {
 
-// Appends the copy (model/state_copy.h) to a put's spec that would otherwise leave a state on one machine. The spec
-// stays as it is if no copy can be had, and the ledger then refuses it.
+// The spec with the copy (model/state_copy.h), if that gives each of its states a witness on another machine.
+SpecPtr witnessed_by_copy(const ledger::Tables& tables, const Spec& spec);
+
+// Appends the copy to a put's spec that would otherwise leave a state on one machine. The spec stays as it is if no
+// copy can be had, and the ledger then refuses it.
 void add_copy_if_needed(const ledger::Ledger& ledger, ledger::Step& step);
 
 }  // namespace hollowmere::admission

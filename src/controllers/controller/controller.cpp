@@ -5,6 +5,7 @@
 
 #include "admission/admissions.h"
 #include "admission/groomer.h"
+#include "admission/late_copies.h"
 #include "base/codec.h"
 #include "base/containment.h"
 #include "base/overloaded.h"
@@ -94,6 +95,7 @@ class Controller::Parts final : private admission::Context {
     admissions.on_new_ledger();
     repairs.reset(*standing.ledger);
     groomer.on_new_ledger(standing.tables(), standing.now);
+    late_copies_.on_new_ledger();
   }
 
   void on_entry(const replica::Entry& logged) {
@@ -275,6 +277,7 @@ class Controller::Parts final : private admission::Context {
   [[nodiscard]] bool serving() const override { return standing.serving(); }
   [[nodiscard]] RefusalPtr overdue(Micros since) const override { return standing.overdue(since); }
   void answer(RequestId id, admission::Answer answer) override {
+    if (id == admission::LateCopies::kRequest) return late_copies_.on_answer();
     reply(id, {.refusal = std::move(answer.refusal),
                .revision = answer.revision,
                .repeated = answer.repeated,
@@ -503,6 +506,10 @@ class Controller::Parts final : private admission::Context {
       monitor.note_failed_check(std::move(failed.latest), host_time(standing.now));
     if (standing.leading()) retime_changes();
     if (standing.leading()) bound_the_past();
+    if (standing.leading() && repairs.is_idle() && !is_alarmed()) {
+      if (std::optional<Write> put = late_copies_.next(*standing.ledger, standing.plant_now()))
+        admissions.add(admission::LateCopies::kRequest, std::move(*put));
+    }
     admissions.tend();
     reads.expire([this](const Reads::Read& read) {
       const RefusalPtr refusal = standing.overdue(read.arrived);
@@ -514,6 +521,7 @@ class Controller::Parts final : private admission::Context {
   Outbox out_;
   LookAhead look_ahead_{settings.remembered};
   OutageCounter outages_{counters};
+  admission::LateCopies late_copies_;
   replica::Index stored_ = settings.stored;
   replica::Term led_term_ = 0;
   std::size_t log_bytes_ = 0;

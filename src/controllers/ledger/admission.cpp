@@ -15,6 +15,7 @@
 #include "ledger/state_rules.h"
 #include "ledger/timed_phase.h"
 #include "model/state.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -169,7 +170,7 @@ RefusalPtr Ledger::mismatch(const Step& step) const {
   const bool absent = !chain || chain->state == State::retired;
   // An open change that retires the chain may have switched since the client read it, which is no change of its spec.
   const bool is_repeated_retire = retires && chain && chain->immediate() != nullptr;
-  if (spec && ((absent && !is_repeated_retire) || *chain->spec != **spec)) {
+  if (spec && ((absent && !is_repeated_retire) || !are_same_but_for_copy(*chain->spec, **spec))) {
     return make_refusal(Reason::stale_revision, fmt::format("chain {} {}", id_of(step),
                                                             absent ? "is gone" : "has another spec than was expected"));
   }

@@ -8,6 +8,7 @@
 #include "ledger/lifecycle.h"
 #include "ledger/orders.h"
 #include "ledger/roster.h"
+#include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/picture_overlap.h"
@@ -383,7 +384,7 @@ void commit(const Tables& tables, Draft& chain) {
     undergo(chain.committed, LifeEvent::retire);
     // A timed put that was set after the retire is the later wish, and adds the chain again.
     const bool is_put_again = chain.timed && chain.timed->version && chain.timed->change > candidate.change;
-    if (!is_put_again) leave_timed_change(tables, chain, chain.committed.spec);
+    is_put_again ? forget_states(chain) : leave_timed_change(tables, chain, chain.committed.spec);
   } else if (candidate.version) {
     std::ranges::move(chain.committed.grants, std::back_inserter(candidate.version->grants));
     chain.committed = std::move(*candidate.version);

@@ -166,6 +166,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   settle_duty(tables, chain);
   follow_stints(before, chain, chain.with_frames());
   note_witnesses(tables, chain);
+  note_sinks_without_copy(tables, before, chain);
   note_state_names(tables, before, chain);
   note_state_limits(tables, chain);
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);

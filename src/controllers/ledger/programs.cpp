@@ -53,7 +53,7 @@ std::function<bool(const AttachedProgram&)> is_wanted(const Tables& tables) {
   });
   return [specs, plant = tables.plant](const AttachedProgram& program) {
     const auto could_call = [&](const Stage& stage) {
-      return stage.program == program.name && analysis::allows(stage, program.node) &&
+      return stage.program == program.name && analysis::allows(*plant, stage, program.node) &&
              analysis::has_labels(plant->nodes()[program.node], stage);
     };
     const auto found = specs->find(program.name);

@@ -4,7 +4,10 @@
 #include <algorithm>
 
 #include "analysis/state_host.h"
+#include "base/sorted.h"
+#include "ledger/candidate.h"
 #include "ledger/ledger.h"
+#include "ledger/orders.h"
 #include "ledger/state_naming.h"
 #include "model/state.h"
 #include "model/state_copy.h"
@@ -53,20 +56,24 @@ RefusalPtr refusal_for(Reason reason, std::size_t stage, std::string_view why) {
 }
 
 // Whether the first state to reach the sink commits the change, so that no abort can follow one that has grown. A skip
-// brings its state too, but tries no stage after it.
-bool ends_with_first_result(const Candidate& candidate) {
+// brings its state too, but tries no stage after it. A result need not try a join's every input or a standby, and a
+// sink that gets other bytes than before may yet fail on it.
+bool ends_with_first_result(const Spec& old, const Candidate& candidate) {
   const Spec& spec = *candidate.version->spec;
   const auto first_with_state = std::ranges::find_if(spec.stages, &Stage::state_bytes);
   const std::ptrdiff_t last_stages = copy_before(spec, spec.sink) ? 2 : 1;  // a copy is tried by a skip too
+  const auto result_bytes = [](const Spec& of) { return program_bytes_of(of, sinks_of(of).front().from); };
   return candidate.is_alone && spec.other_sinks.empty() && spec.stages.end() - first_with_state <= last_stages &&
-         !candidate.version->sink_missing;
+         !candidate.version->sink_missing && !spec.standby && std::ranges::none_of(spec.stages, &Stage::min_inputs) &&
+         result_bytes(old) == result_bytes(spec);
 }
 
 // Whether the committed spec may have to go on with a state that a turn on this grant leaves.
 bool may_hand_back(const Chain& chain, const Holding& holding) {
   if (!holding.is_candidate || holding.generation == chain.committed().generation) return false;
   const auto is_decided_by_it = [&](const std::optional<Candidate>& one) {
-    return one && one->version && one->version->generation == holding.generation && ends_with_first_result(*one);
+    return one && one->version && one->version->generation == holding.generation &&
+           ends_with_first_result(*chain.committed().spec, *one);
   };
   return !chain.versions ||
          !(is_decided_by_it((*chain.versions)->immediate) || is_decided_by_it((*chain.versions)->timed));
@@ -80,23 +87,42 @@ bool passes_all_keepers(const Holding& holding) {
   });
 }
 
-// A node is listed at most twice: for its last stay, and for all earlier ones together.
-void add_witnesses(const Holding& holding, Micros now_us, std::vector<StateWitness>& witnesses) {
+// The keeper's own host loses its memory with the keeper's, so it must not count as a witness for longer than it has
+// to. That is until the last frame of a spec that has been replaced, and whose sources have confirmed it.
+Micros last_due_of(const Tables& tables, const Version& version, const Holding& holding, const StateWitness& witness) {
+  if (tables.feature_version < kStateRecordsVersion || holding.phase != Phase::draining ||
+      holding.generation == version.generation || holding.stopped_us == kNever ||
+      !keeps_states_of(*tables.plant, witness.sink, witness.node))
+    return kNever;
+  const Cycles cycles(*holding.spec);
+  const Micros end_us = std::max(end_of_term(holding), holding.stopped_us);
+  return cycles.after(cycles.first_release(holding.grant->release_us, end_us), -1) + latest_deadline_us(*holding.spec);
+}
+
+// A node is listed at most twice: for its last stay, and for all earlier ones together. The stay for a timed spec
+// begins at `later_us`, if another witness has its sink's states until then.
+void add_witnesses(const Tables& tables, const Version& version, const Holding& holding, Micros later_us,
+                   std::vector<StateWitness>& witnesses) {
   const Spec& spec = *holding.spec;
+  const Micros now_us = tables.time_us;
   for (const WalkedHop& job : spec.attached ? jobs_of(*holding.grant) : Walk()) {
     if (spec.stages[job.stage()].state_bytes == 0) continue;
     const NodeIndex sink = keeper_of(spec, job.stage()).node;
     // A copy sees all of its sink's states, and the keeper's own machine remembers none after a loss of power.
     if (copy_before(spec, sink).value_or(job.stage()) != job.stage()) continue;
-    const StateWitness present{sink, index_of_resource(job.resource), now_us};
+    const bool is_later = later_us > now_us && keeps_since_us(witnesses, sink) <= now_us;
+    StateWitness present{sink, index_of_resource(job.resource), is_later ? later_us : now_us};
+    present.last_due_us = last_due_of(tables, version, holding, present);
     const auto is_same = [&](const StateWitness& one) { return one.sink == present.sink && one.node == present.node; };
     const auto last = std::find_if(witnesses.rbegin(), witnesses.rend(), is_same);
-    if (last != witnesses.rend() && last->until_us >= now_us) {
-      last->until_us = kNever;
+    if (last != witnesses.rend() && last->until_us >= present.since_us) {
+      const bool is_first_of_its_grants = std::exchange(last->until_us, kNever) != kNever;
+      last->last_due_us = std::max(present.last_due_us, is_first_of_its_grants ? 0 : last->last_due_us);
       continue;
     }
     if (std::ranges::count_if(witnesses, is_same) > 1) {
-      std::ranges::find_if(witnesses, is_same)->until_us = last->until_us;
+      StateWitness& earlier = *std::ranges::find_if(witnesses, is_same);
+      std::tie(earlier.until_us, earlier.last_due_us) = std::tie(last->until_us, last->last_due_us);
       witnesses.erase(std::prev(last.base()));
     }
     witnesses.push_back(present);
@@ -138,25 +164,48 @@ Version version_after(const Put& put, const Chain& chain) {
   return version;
 }
 
-// Whether the stage has a real state, and can run only on the host of the sink that keeps it.
-bool is_tied_to_keeper(const Plant& plant, const Spec& spec, std::size_t stage) {
-  const Stage& own = spec.stages[stage];
-  return spec.attached && own.state_bytes > 0 && own.on.size() == 1 &&
-         std::ranges::count(plant.nodes()[keeper_of(spec, stage).node].hosts, own.on.front()) > 0;
+// The machine of the sink that keeps the stage's real state, if the stage may run there. A spec with a hosted sink is
+// read only if it allows no other node then (analysis/state_host.h).
+std::optional<NodeIndex> keeper_running(const Plant& plant, const Spec& spec, std::size_t stage) {
+  if (!spec.attached || spec.stages[stage].state_bytes == 0) return std::nullopt;
+  const NodeIndex sink = keeper_of(spec, stage).node;
+  const NodeIndex machine = plant.is_hosted(sink) ? plant.nodes()[sink].hosts.front() : plant.home(sink);
+  return analysis::may_run(plant, spec.stages[stage], machine) ? std::optional(machine) : std::nullopt;
 }
 
-// Only release 0.5.0 has admitted such a spec.
-bool runs_without_a_witness(const Plant& plant, const Chain& chain, NodeIndex sink) {
-  return std::ranges::any_of(chain.all_versions(), [&](const Version* version) {
-    const Spec& spec = *version->spec;
-    return version->state != State::retired && !copy_before(spec, sink) &&
-           std::ranges::any_of(stages_with_state(spec), [&](std::size_t stage) {
-             return is_tied_to_keeper(plant, spec, stage) && keeper_of(spec, stage).node == sink;
-           });
-  });
+// The same, unless a copy stands behind the stage.
+std::optional<NodeIndex> only_machine_of(const Plant& plant, const Spec& spec, std::size_t stage) {
+  const std::optional<NodeIndex> machine = keeper_running(plant, spec, stage);
+  return machine && copy_before(spec, keeper_of(spec, stage).node).value_or(stage) == stage ? machine : std::nullopt;
 }
 
 }  // namespace
+
+// Only release 0.5.0 has admitted the first such spec.
+std::vector<NodeIndex> sinks_without_copy(const Plant& plant, const Chain& chain) {
+  std::vector<NodeIndex> sinks;
+  if (chain.stateful_since_us == 0) return sinks;
+  for (const Version* version : chain.all_versions()) {
+    if (version->state == State::retired) continue;
+    const Spec& spec = *version->spec;
+    sinks.insert(sinks.end(), chain.sinks_without_copy.begin(), chain.sinks_without_copy.end());
+    for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+      if (only_machine_of(plant, spec, stage)) sinks.push_back(keeper_of(spec, stage).node);
+    }
+  }
+  sort_and_drop_repeats(sinks);
+  return sinks;
+}
+
+void note_sinks_without_copy(const Tables& tables, const Chain* before, Draft& chain) {
+  chain.sinks_without_copy.clear();
+  if (before == nullptr || before->stateful_since_us != chain.stateful_since_us ||
+      tables.feature_version < kStateRecordsVersion)
+    return;
+  chain.sinks_without_copy = sinks_without_copy(*tables.plant, *before);
+  std::erase_if(chain.sinks_without_copy,
+                [&](NodeIndex sink) { return copy_before(*chain.committed.spec, sink).has_value(); });
+}
 
 RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec) {
   const Plant& plant = *tables.plant;
@@ -165,19 +214,20 @@ RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spe
     if (spec.attached && is_copy(spec.stages[stage]) && !knows_copies)
       return refusal_for(Reason::not_upgraded, stage,
                          "is a copy, which an older agent cannot make; finish the upgrade");
-    if (!is_tied_to_keeper(plant, spec, stage)) continue;
+    const std::optional<NodeIndex> host = only_machine_of(plant, spec, stage);
+    if (!host) continue;
     const NodeIndex sink = keeper_of(spec, stage).node;
-    if (copy_before(spec, sink).value_or(stage) != stage) continue;
-    const NodeIndex host = spec.stages[stage].on.front();
-    if (chain != nullptr && runs_without_a_witness(plant, *chain, sink)) continue;
-    const char* copy_needs = knows_copies ? "another edge node, and room for one more stage after the last, which "
-                                            "must be the one that feeds that sink"
+    if (chain != nullptr && std::ranges::count(sinks_without_copy(plant, *chain), sink) > 0) continue;
+    const char* copy_needs = knows_copies ? "another edge node with a way to that sink, and room for one more stage "
+                                            "after the last, which must be the one that feeds that sink"
                                           : "a finished upgrade";
+    const char* advice = plant.is_hosted(sink)
+                             ? "let the stage run on another node, or give the sink an agent of its own"
+                             : "cable the sink to a switch";
     return refusal_for(Reason::impossible, stage,
                        fmt::format("would be lost with {}, which both runs that stage and hosts its sink {}, and a "
-                                   "copy on another machine needs {}; let the stage run on another node, or give the "
-                                   "sink an agent of its own",
-                                   plant.nodes()[host].id, plant.nodes()[sink].id, copy_needs));
+                                   "copy on another machine needs {}; {}",
+                                   plant.nodes()[*host].id, plant.nodes()[sink].id, copy_needs, advice));
   }
   return nullptr;
 }
@@ -250,10 +300,15 @@ void note_statefulness(const Tables& tables, Draft& chain) {
 void note_witnesses(const Tables& tables, Draft& chain) {
   if (chain.stateful_since_us == 0) return;
   std::vector<StateWitness>& witnesses = chain.state_witnesses;
+  std::erase_if(witnesses, [&](const StateWitness& witness) { return witness.since_us > tables.time_us; });
   for (StateWitness& witness : witnesses) witness.until_us = std::min(witness.until_us, tables.time_us);
   for (const Version* version : chain.all_versions()) {
     if (version->state == State::retired) continue;
-    for (const Holding& holding : version->grants) add_witnesses(holding, tables.time_us, witnesses);
+    const bool is_timed = chain.timed && chain.timed->version && version == &*chain.timed->version;
+    const Micros later_us = is_timed && tables.feature_version >= kStateRecordsVersion
+                                ? chain.timed->at->plant_us - notice_for(*version->spec)
+                                : 0;
+    for (const Holding& holding : version->grants) add_witnesses(tables, *version, holding, later_us, witnesses);
   }
   // A spec that needs its chain's own room retires the old one first, and the states outlast that.
   if (chain.committed.state == State::retired && !chain.immediate && !chain.timed) return;
@@ -323,8 +378,7 @@ std::optional<std::string> harm_to_state(const Plant& plant, const Plant& next, 
       if (sink.hosts.size() > 1)
         return fmt::format("{} keeps the state of stages[{}], so it may have only one host", sink.id, stage);
       std::optional<NodeIndex> host = analysis::host_shared_with_keeper(next, spec, stage);
-      if (!host && !is_tied_to_keeper(plant, spec, stage) && is_tied_to_keeper(next, spec, stage))
-        host = spec.stages[stage].on.front();
+      if (!host && !only_machine_of(plant, spec, stage)) host = only_machine_of(next, spec, stage);
       if (host) {
         return fmt::format("{} keeps the state of stages[{}], so its host may not be {}, where that stage can run",
                            sink.id, stage, next.nodes()[*host].id);

@@ -13,7 +13,12 @@ class Ledger;
 // `interrupt`.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed);
 
-// Why a put would leave a state on one machine alone, if it would. A chain that has run so already may go on.
+// The sinks for which the chain may have a state on one machine alone, since it has run so and has never had a copy.
+std::vector<NodeIndex> sinks_without_copy(const Plant& plant, const Chain& chain);
+// Keeps ChainRecord::sinks_without_copy.
+void note_sinks_without_copy(const Tables& tables, const Chain* before, Draft& chain);
+
+// Why a put would leave a state on one machine alone, if it would, and not for one of those sinks.
 // `chain` is null for a new id.
 RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec);
 RefusalPtr lack_of_a_witness(const Ledger& ledger, const Step& step);

@@ -193,7 +193,7 @@ std::vector<NodeIndex> better_hosts(Topology& topology, const Spec& spec, const 
   for (std::uint32_t district = 0; district < topology.district_count(); ++district) {
     if (!analysis::has_labels(plant.nodes()[topology.sample_of(district)], stage)) continue;
     std::ranges::copy_if(topology.members_of(district), std::back_inserter(hosts),
-                         [&](NodeIndex node) { return analysis::allows(stage, node); });
+                         [&](NodeIndex node) { return analysis::allows(plant, stage, node); });
   }
   // By host: the way from the farthest source, and how late the worst sink would be if that took no time.
   std::vector<Slots> before(hosts.size(), 0);

@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/frames.h"
 #include "model/loans.h"
+#include "model/state_copy.h"
 #include "planner/suspects.h"
 
 namespace hollowmere::planner {
@@ -115,7 +116,7 @@ void CostModel::open_layer(std::size_t layer) {
   if (stage_ != nullptr) {
     kinds_.open(*stage_);
     if (stage_->must_be_loaded()) program_ = program_key(*spec_, layer);
-    allowed_ = stage_->on;
+    allowed_ = nodes_named_by(plant_, *stage_);
     std::ranges::sort(allowed_);
     effort_.spend(static_cast<std::int64_t>(20 * allowed_.size()));
   }

@@ -211,7 +211,7 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
       const std::int64_t reserved = search_.bookings().reserved(lanes);
       if (reserved == 0 && !adds_compute) continue;
       if (arc.to == failed || (search_.marks()[node_part(arc.to)] & SearchFilter{}.barred) != 0) continue;
-      if (!analysis::allows(stage, arc.to)) continue;
+      if (!analysis::allows(plant_, stage, arc.to)) continue;
       if (spec_.attached &&
           !search_.bookings().attached().serves(arc.to, key_of_name(stage.program), chain_key(spec_.id)))
         continue;

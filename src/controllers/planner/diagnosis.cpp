@@ -232,9 +232,10 @@ class Diagnosis {
   // Calls `visit` for each node that may run the stage, until it returns true.
   template <class Visit>
   void for_each_host(const Stage& stage, bool empty, Visit visit) {
-    const std::size_t count = stage.on.empty() ? plant_.nodes().size() : stage.on.size();
+    const std::vector<NodeIndex> named = nodes_named_by(plant_, stage);
+    const std::size_t count = named.empty() ? plant_.nodes().size() : named.size();
     for (NodeIndex i = 0; i < count; ++i) {
-      const NodeIndex node = stage.on.empty() ? i : stage.on[i];
+      const NodeIndex node = named.empty() ? i : named[i];
       if (plant_.capacity(node_resource(node)) == 0 || !analysis::has_labels(plant_.nodes()[node], stage)) continue;
       if (!empty && spec_.attached && !search_.bookings().attached().is_ready(node, key_of_name(stage.program)))
         continue;

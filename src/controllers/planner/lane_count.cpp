@@ -55,7 +55,7 @@ bool has_too_few_lanes(const Topology& topology, Bookings& bookings, const Marks
       for (const NodeIndex node : topology.members_of(district)) {
         if (wanted <= 0 || nodes_read == kMostNodesRead) return false;
         if (plant.capacity(node_resource(node)) == 0 || (marks[node_part(node)] & SearchFilter{}.barred) != 0 ||
-            !analysis::allows(stage, node) || bookings.vacancy(node).longest < length)
+            !analysis::allows(plant, stage, node) || bookings.vacancy(node).longest < length)
           continue;
         ++nodes_read;
         Effort uncounted;

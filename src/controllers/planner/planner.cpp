@@ -219,7 +219,9 @@ class Planner::Impl {
       const auto& programs = options.replaces->programs;
       const auto use = std::ranges::find(programs, program_key(spec, index), &ProgramUse::program);
       Stage& stage = pinned.stages[index];
-      if (use == programs.end() || stage.startup_us == 0 || !analysis::allows(stage, use->node)) continue;
+      if (use == programs.end() || stage.startup_us == 0 ||
+          !analysis::allows(search_.topology().plant(), stage, use->node))
+        continue;
       if ((search_.marks()[node_part(use->node)] & kClosed) == 0) stage.on = {use->node};
     }
     if (pinned == spec) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/state_copy.h"
 #include "planner/lane_count.h"
 
 namespace hollowmere::planner {
@@ -36,7 +37,7 @@ bool Precheck::has_nodes(const Spec& spec, std::size_t layer) {
     if (!costs_.barred(node_part(node))) wanted -= costs_.places_on(node, job);
   };
   if (!stage.on.empty()) {
-    for (const NodeIndex node : stage.on) {
+    for (const NodeIndex node : nodes_named_by(topology_.plant(), stage)) {
       if (topology_.plant().capacity(node_resource(node)) == 0) continue;
       if (const Job job = costs_.job_in(topology_.district_of(node)); job.slots > 0) count_places(node, job);
     }

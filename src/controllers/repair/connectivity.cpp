@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
+#include "model/state_copy.h"
 
 namespace hollowmere::repair {
 
@@ -77,7 +78,10 @@ bool Connectivity::can_run_in(std::uint32_t island, const Stage& stage) const {
   const auto may_run = [&](NodeIndex node) {
     return island_of_[node] == island && analysis::has_labels(view_->plant->nodes()[node], stage);
   };
-  return std::ranges::any_of(stage.on.empty() ? edges_[island] : stage.on, may_run);
+  if (!sink_avoided_by(*view_->plant, stage))
+    return std::ranges::any_of(stage.on.empty() ? edges_[island] : stage.on, may_run);
+  return std::ranges::any_of(edges_[island],
+                             [&](NodeIndex node) { return analysis::may_run(*view_->plant, stage, node); });
 }
 
 bool Connectivity::reaches(std::uint32_t island, NodeIndex device) const {
