@@ -59,7 +59,7 @@ void SpecTerms::require_kept(World& world, const Plant& plant, const Programs& p
     const Programs::Log& log = programs.log_of(id);
     for (const Programs::Frame& frame : log.sent) {
       const auto sends_it = [&](const Spec& spec) {
-        return spec.period_us == frame.period_us &&
+        return Cycles(spec).length_us() == frame.period_us &&
                std::ranges::count(sources_of(spec), Source{*plant.find_node(frame.node), frame.bytes}) > 0;
       };
       world.require(is_allowed(frame, kLastTurn, sends_it),
