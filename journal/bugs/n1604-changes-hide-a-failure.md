@@ -12,4 +12,4 @@ An independent tester, which is a model, found it.
 
 **Cost.** A change of the plant can wait for a false alarm.
 
-**What is left.** One change still stalls the controllers while they choose probes (N715).
+**What is left.** One change still stalls the controllers for a moment (N715).
