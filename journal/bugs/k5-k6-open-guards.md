@@ -19,3 +19,20 @@ and each one that opens takes off as many as its sealed number shows to have bee
 **What is left,** and why it stays listed: a flood that outruns the side socket's reader costs the frames of the link whose label it copies. To prevent that, the kernel would have to check a seal and a
 replay window for each packet, which takes IPsec or a privileged filter. The flood's first moments, until 200 forgeries have been read, still share the main buffer.
 The tests are in `tests/agent_host`.
+
+## Tried: a label that is good for one parcel
+
+If each parcel's label followed from its number and the pair's key, a reader of the link could copy only labels that are spent. The kernel would send the next 64 to the main socket, and all others aside.
+
+This was measured in a small program of its own, on loopback and a busy machine. A sender sent 2,000 datagrams, one each millisecond, while two threads sent copies of its last label as fast as they could. Each row has two runs.
+
+| Labels | Links | Heard | Forgeries in the main socket | Time to renew the filter, for each parcel |
+|---|---|---|---|---|
+| Fixed, and set aside, as today | 1 | 24%; 38% | None | None |
+| One for each parcel | 1 | 62%; 64% | 2.6; 2.3 million | 0.09 ms |
+| The same | 8 | 32%; 51% | 1.1; 2.4 million | 0.5 ms |
+| The same | 16 | 42%; 42% | 1.6; 1.5 million | 0.9 ms |
+| The same | 41 | The kernel refuses so long a filter. | | |
+
+A label stays good until the agent has read its parcel and renewed the filter. Copies fill the main socket meanwhile, the next parcel waits behind them, and so its label stays good for longer still.
+That would also bring the harm back to all of the agent's links. So it was not built into the product.
