@@ -6,6 +6,7 @@
 
 **Cause.** Only scenarios had the limit of two million. A sheet copied its heading into every row before any length was checked.
 
-**Fix.** Both are checked while the file is read.
+**Fix.** Both are checked while the file is read. That was not enough for the tester's script, which allows 2 GB of addresses: the first two million changes used those up.
+So the lines are now counted before any is parsed, and the test has a cap on memory.
 
 **Test.** `test_files.test_n1658_*` and `Sheets.N1658*`.

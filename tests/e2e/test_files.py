@@ -56,7 +56,8 @@ class FilesTest(harness.TestCase):
     @unittest.skipIf(harness.SANITIZED, "a sanitizer reserves terabytes of addresses")
     def test_n1658_chains_in_json_lines_have_a_limit(self):
         lines = self.write("many.jsonl", '{"op":"retire","id":"a"}\n' * 2_000_001)
-        done = harness.run("validate", self.plant, "-f", lines, expect=2)
+        done = harness.run("validate", self.plant, "-f", lines, expect=2,
+                           preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (1 << 29, 1 << 29)))
         self.assertIn("more than 2000000 changes", done.stderr)
 
     def test_hostile_files_are_refused_under_a_memory_cap(self):

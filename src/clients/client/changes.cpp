@@ -342,13 +342,18 @@ void parse_text(std::string_view text, std::string_view path, const Plant& plant
   if (is_our_own_file(text)) {
     parse_our_own_file(text, plant, changes, mistakes);
   } else if (is_json_lines(text, path)) {
+    const auto check_count = [](std::size_t count) {
+      if (count > format::kMaxEvents) throw TooLarge(fmt::format("there are more than {} changes", format::kMaxEvents));
+    };
+    // Reading even as many as are allowed takes most of a gigabyte.
+    std::size_t count = 0;
+    for (format::Lines lines(text); lines.next();) check_count(++count);
     for (format::Lines lines(text); const auto line = lines.next();) {
       mistakes.attempt([&] {
         const boost::json::value value = format::parse_json(*line, {}, lines.number());
         lines.blame([&] { read(value); });
       });
-      if (changes.list.size() > format::kMaxEvents)
-        throw TooLarge(fmt::format("there are more than {} changes", format::kMaxEvents));
+      check_count(changes.list.size());
     }
   } else if (text.starts_with(R"({"revision":)")) {
     // A site's ledger is too large for one tree.
