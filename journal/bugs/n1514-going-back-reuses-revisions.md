@@ -8,6 +8,8 @@
 
 **Fix.** The steps have the old release's `recover`, which begins a new epoch. The way back to 0.5.0 is a restore, which does too.
 
-**Test.** None in CI, since the steps run the old release's programs.
+**Test.** None of the steps in CI, since they run the old release's programs. `test_open_restores.py` shows the cause with this release, and is expected to fail.
 
-**Left.** An old release cannot tell that its directory was put back, so whoever skips the step still meets this.
+**Left.** An old release cannot tell that its directory was put back, so whoever skips the step still meets this. So does the tester's script, which has the earlier steps.
+That cannot be fixed: every disk then has the very bytes of a cluster that was merely stopped, and the program that reads them is released. Spoiling the copy, so that only `recover` opens it, would not reach the copies that 0.5.0 has made,
+and a lone controller could not open it at all.

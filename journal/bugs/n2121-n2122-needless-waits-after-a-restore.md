@@ -7,6 +7,6 @@
 | N2121 | The only server of another line was switched off, and no cable joined the lines. New attached chains stayed `admitted`. | They waited for each agent on any passive switch. | A grant waits only for agents from which a tree leads to one of its switches. |
 | N2122 | Since the backup, a device had got a host in place of its own agent, or a switch had become passive. Once the present plant was applied again, no new attached spec started. | The node stayed among those whose agent has yet to be heard. | A node that has no agent is not waited for. |
 
-**Tests.** `LostGrants.*` use the new interface. It was the tester's scripts that failed before, and they pass.
+**Tests.** `LostGrants.*`. The tester's scripts pass.
 
 A chain's `waits_for` still does not name the agent. It is among the nodes that `status` lists as `unreachable` or `unheard`.

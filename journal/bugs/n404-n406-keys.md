@@ -20,6 +20,6 @@ Dates have whole seconds, and a tie counts as a miss.
 `GET /v1/certificates` now lists those that are not connected, and the command says whether the holder last used the revoked key, or names the other. It exits with 0 either way, since the ledger has no dates to tell a newer key from an older one,
 and the manual has operators revoke such an agent's files one after another. The test is `test_n406_revoking_tells_which_key_an_agent_had_that_is_switched_off`.
 
-**What is left.** The ledger has no keys of controllers, so for one that is switched off the answer is still that nothing is known. Nor can anybody know of a key that was copied to a machine after its last connection.
+**What is left.** The ledger has no keys of controllers, so for one that is switched off the answer is still that nothing is known. `test_open_access.py` shows that, and is expected to fail. Nor can anybody know of a key that was copied to a machine after its last connection.
 
 **Tests.** In `test_certificates.py`.

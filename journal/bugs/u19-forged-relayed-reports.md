@@ -25,7 +25,7 @@ It had no key of an agent that it had not heard since, and believed any report.
 **Fix.** From feature version 5, a report without a known key counts for nothing. So that K36 stays mended, keys no longer get lost. Each controller saves them in its notes, which are in no backup, within a second of a new one.
 Its pings also carry up to 64 keys of agents that are silent, by turns, for a controller that was down or has a new disk. The newer key wins.
 
-**Tests.** `Verdicts.U19NorIsOneBelievedWhoseWitnessHasNoKnownKey`, `Offers.U19*` and `Controllers.U19*` use the new interface. `test_relayed_reports.test_nor_by_a_controller_that_has_restarted_since` holds K36 across a restart.
+**Tests.** `Verdicts.U19NorIsOneBelievedWhoseWitnessHasNoKnownKey`, `Offers.U19*` and `Controllers.U19*`. `test_relayed_reports.test_nor_by_a_controller_that_has_restarted_since` holds K36 across a restart.
 
 **Cost.** About 30 bytes for each node in the notes, and up to 2 kB in a ping while agents are silent. If all controllers lose their disks while an agent is cut off from them, its reports count for nothing until it is heard.
 

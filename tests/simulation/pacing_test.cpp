@@ -221,8 +221,9 @@ TEST_P(PacedCameras, OneWhoseHostHasDiedKeepsItsRoomOnlyForAMoment) {
 // U3. A chain that is admitted after the backup goes on while its agents hear no controller.
 class PacedAfterARestore : public Paced {
  protected:
-  void restore_after(const std::function<void()>& lost_history) {
+  void restore_after(const std::function<void()>& lost_history, const std::function<void(ledger::Tables&)>& edit = {}) {
     ledger::Tables tables = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
+    if (edit) edit(tables);
     lost_history();
     for (Member member = 0; member < plant.controllers.group.size(); ++member) plant.controllers.group.crash(member);
     ledger::begin_epoch(tables, 2, 1'000'000);
@@ -283,6 +284,25 @@ TEST_P(PacedAfterARestore, TheBackupsOwnChainWaitsToo) {
   EXPECT_EQ(plant.hears("kept", kSecond), Words{"m"});
   EXPECT_EQ(plant.marked_frames.unmarked("kept"), unmarked);
   EXPECT_THAT(plant.record.tables().awaiting_room, ::testing::IsEmpty());
+}
+
+TEST_P(PacedAfterARestore, EvenForAnAgentThatIsNewerThanTheBackup) {
+  plant.admit(heavy("kept", 1, 2));
+  const auto lost_history = [&] {
+    plant.retire("kept");
+    plant.run(kSecond);
+    plant.admit(heavy("old", 0, 2));
+    set_management(camera_of(0), agent::Fault::Kind::cut);
+  };
+  restore_after(lost_history, [](ledger::Tables& backup) { backup.addresses.edit(camera_of(0)).clear(); });
+  bool overlap = false;
+  for (int step = 0; step < 20; ++step) {
+    const auto kept = plant.marked_frames.marked("kept");
+    const auto old = plant.marked_frames.marked("old");
+    plant.run(100 * kMillisecond);
+    overlap |= plant.marked_frames.marked("kept") > kept && plant.marked_frames.marked("old") > old;
+  }
+  expected_failure("U3", !overlap);
 }
 
 TEST_P(PacedAfterARestore, AndSoDoesARepair) {
