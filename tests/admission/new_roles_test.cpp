@@ -67,6 +67,20 @@ TEST(NewRoles, N1870ADeviceGetsNoFurtherHostThatItsPresentOneCannotHearOf) {
   }
 }
 
+TEST(NewRoles, N2163NorDoesItLoseOneWhoseAnswersThePresentOneNeeds) {
+  Layout layout = with_hosted_camera();
+  layout.nodes[kCamera].hosts.push_back(kEdgeB);
+  for (const NodeIndex unheard : {kEdgeA, kEdgeB}) {
+    Bench bench(layout);
+    Spec spec = real_chain("c");
+    spec.stages[0].on = {kEdgeA};
+    ASSERT_FALSE(bench.put(spec));
+    bench.judge(node_part(unheard), Condition::unreachable);
+    const auto change = change_plant(bench.ledger.tables(), with_hosted_camera(), true);
+    EXPECT_EQ(change.index(), unheard == kEdgeA ? 1U : 0U);
+  }
+}
+
 // N1790 and N1791
 TEST(NewRoles, NoChainWaitsForTheWordOfACameraThatIsHostedOrRemoved) {
   Layout without_camera = small_layout();

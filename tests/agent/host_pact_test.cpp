@@ -234,6 +234,40 @@ TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
   EXPECT_TRUE(hosts[0].serve(key, {cycles, last_us + kCycle}, now));
 }
 
+TEST(HostPact, N2161NorBeforeThePactBinds) {
+  const HostPact::Key key("c", {kDevice});
+  const Cycles cycles(Duty{.period_us = kCycle});
+  for (const Micros since_handover_us : {kSecond / 2, 3 * kSecond}) {
+    HostPact pact(2);
+    pact.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
+    pact.set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin + kCycle}}, kBegin}, {kBegin, kBegin});
+    ASSERT_TRUE(pact.serve(key, {cycles, kBegin}, {kBegin, kBegin}));
+    const HostPact::Moment now{kBegin + since_handover_us, kBegin + since_handover_us};
+    pact.note_restore(now);
+    pact.set({"c", {{key.second, 0, kSecond}}, now.plant}, now);
+    pact.note_no_pact();
+    EXPECT_FALSE(pact.serve(key, {cycles, now.plant - kCycle}, now));
+    const HostPact::Moment later{now.local + 3 * kSecond / 2, now.plant + 3 * kSecond / 2};
+    EXPECT_TRUE(pact.serve(key, {cycles, later.plant}, later));
+  }
+}
+
+TEST(HostPact, N2162AHandoverFromBeforeItBindsIsNotWaitedForAfterwards) {
+  const HostPact::Key key("c", {kDevice});
+  const Cycles cycles(Duty{.period_us = kCycle});
+  // A new process has its first stints just before it hears that the cluster has the pact.
+  for (const bool has_pact : {false, true}) {
+    HostPact pact(2);
+    pact.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
+    pact.set({"c", {{key.second, 1, kSecond}, {key.second, 0, kBegin}}, kBegin}, {kBegin, kBegin});
+    if (!has_pact) pact.note_no_pact();
+    const HostPact::Moment now{kBegin + 5 * kCycle, kBegin + 5 * kCycle};
+    pact.bind();
+    pact.note_informed(now.local);
+    EXPECT_EQ(pact.serve(key, {cycles, now.plant}, now), !has_pact);
+  }
+}
+
 TEST(HostPact, N1876NorIfTheRestoredPlantLacksTheOtherHost) {
   const HostPact::Key key("c", {kDevice});
   const Cycles cycles(Duty{.period_us = kCycle});

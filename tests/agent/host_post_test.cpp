@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "agent/host_checks.h"
+
 namespace hollowmere::agent {
 namespace {
 
@@ -27,6 +29,21 @@ TEST(HostPost, ShutsOutARevokedHostOnceItHasHadTimeToRenew) {
   EXPECT_FALSE(here.open("there", word));
   here.send({.from = 0, .to = 1}, 0, sent);
   EXPECT_TRUE(sent.empty());
+}
+
+// N2160
+TEST(HostChecks, ABadAnswerAddsAHostThatIsNoNodeOfThePlant) {
+  const Ways ways;
+  protocol::Slice slice{.nodes = {{0}, {1, {.hosts = {0}}}, {2, {.hosts = {0}}}}};
+  HostChecks checks(ways);
+  checks.follow({.epoch = 1, .revision = 7}, slice);
+  protocol::HostCheck answer{.epoch = 1, .revision = 6, .hosts = {0}, .devices = {2}, .is_answer = true};
+  EXPECT_FALSE(checks.heed(answer, slice)) << "it is about an earlier table";
+  answer.revision = 7;
+  EXPECT_TRUE(checks.heed(answer, slice));
+  EXPECT_FALSE(checks.heed(answer, slice));
+  EXPECT_EQ(slice.nodes[1].node.hosts.size(), 1U);
+  EXPECT_GT(slice.nodes[2].node.hosts.at(1), 1U << 28);
 }
 
 }  // namespace

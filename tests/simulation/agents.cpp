@@ -1,5 +1,6 @@
 #include "simulation/agents.h"
 
+#include "agent/host_checks.h"
 #include "agent/host_post.h"
 #include "base/codec.h"
 #include "model/graph.h"
@@ -15,6 +16,7 @@ constexpr Micros kLeastStep = kMillisecond / 2;
 constexpr std::size_t kSocketDatagrams = 200;
 
 void trace_frames(const World& world, const std::string& sender, const std::string& datagram) {
+  if (agent::HostChecks::is_check(datagram)) return;
   if (agent::HostPost::is_word(datagram)) return;
   Decoder decoder(datagram);
   for (decoder.get<protocol::Header>(); !decoder.done();) {

@@ -49,6 +49,7 @@ class FurtherHost : public ::testing::Test {
     if (is_cut_off) plant.breakdowns.inflict(Kind::cut_management, further);
     for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
     while_controllers_are_down();
+    backup.feature_version = version_of_backup;
     ledger::begin_epoch(backup, 2, 1'000'000);
     // The last listeners are the rules for changes, which go by what clients were told in the lost history.
     plant.record.on_applied.pop_back();
@@ -101,6 +102,7 @@ class FurtherHost : public ::testing::Test {
   }
 
   NodeIndex further;
+  std::uint32_t version_of_backup = kSupportedFeatureVersion;
   Script plant{1, [this](Layout& layout) {
                  for (Node& node : layout.nodes) {
                    node.passive = node.kind == NodeKind::network_switch;
@@ -133,6 +135,22 @@ TEST_F(FurtherHost, N1870SilencesOneThatLosesTheControllersAtThatMoment) {
   EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
 }
 
+TEST_F(FurtherHost, N2160AnOnlyOneFallsSilentWhenItIsShutOut) {
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  // The simulation's sessions have no keys, so the one that it has left must not register again.
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  plant.controllers.group.start_all();
+  plant.run(2 * kSecond);
+  const std::string key(64, 'a');
+  const ledger::Register own{{edge_of(0)}, plant.record.tables().addresses[edge_of(0)], ledger::short_key(key), true};
+  ASSERT_FALSE(plant.ask(controller::Write{{own}}).refusal);
+  ASSERT_FALSE(plant.ask(controller::Write{{ledger::RevokeKey{{key, "host"}}}}).refusal);
+  EXPECT_EQ(plant.hears("c", 2'500 * kMillisecond), Script::Words{"m"});
+  EXPECT_GT(plant.agents.programs.log_of("c").heard.back().at, plant.world.now() - spec.deadline_us) << "it may renew";
+  plant.run(kSecond);
+  EXPECT_THAT(plant.hears("c", kSecond), ::testing::IsEmpty());
+}
+
 TEST_F(FurtherHost, N2050ARestoreThatBringsTheFormerOneBackServesNoCycleTwice) {
   replace_host_and_restore(false);
   EXPECT_TRUE(is_served_once_and_last_by_former());
@@ -156,6 +174,12 @@ TEST_F(DistantHost, N2052ThatDoesNotHearOfARestoreServesNoCycleTwice) {
 
 TEST_F(DistantHost, N2052NorIfTheFormerOneStartsWithTheRestore) {
   replace_host_and_restore(true, [this] { restart(edge_of(0)); });
+  EXPECT_TRUE(is_served_once_and_last_by_former());
+}
+
+TEST_F(DistantHost, N2161NorIfTheBackupIsFromBeforeThePact) {
+  version_of_backup = protocol::kHostPactVersion - 1;
+  replace_host_and_restore(true);
   EXPECT_TRUE(is_served_once_and_last_by_former());
 }
 

@@ -204,7 +204,8 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
     host_post_.poll(now_.local, session.is_served());
-    if (!follows_ledger() && dataplane.has_stints()) host_checks_.ask(now_.local, output_.datagrams);
+    if (!follows_ledger() && dataplane.has_stints() && feature_version_ >= protocol::kHostPactVersion)
+      host_checks_.ask(now_.local, output_.datagrams);
     if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
       dataplane.close_ports(unused, now_);
       monitor.close_ports(unused, now_);
@@ -328,12 +329,18 @@ class Agent::Parts final : private dataplane::Listener {
   void on_host_check(std::string_view from, std::string_view bytes) {
     std::optional<protocol::HostCheck> check = host_checks_.open(from, bytes);
     if (!check) return;
-    if (!check->is_answer) {
-      if (follows_ledger() && feature_version_ >= protocol::kHostPactVersion && host_checks_.may_pass_on(now_.local))
-        session.send(std::move(*check));
-    } else if (!follows_ledger() && slice_ && host_checks_.heed(*check, *slice_)) {
-      output_.remarks.emplace_back("A neighbour's controller says that some of the devices here have another host.");
+    if (check->is_answer) {
+      if (follows_ledger() || !slice_ || !host_checks_.heed(*check, *slice_)) return;
+      output_.remarks.emplace_back("A neighbour says that some of the devices here may have another host.");
       configure();
+      // The slice is no longer that of its bookmark.
+      session.renew();
+    } else if (shut_out_addresses_.contains(std::string(from))) {
+      check->is_answer = true;
+      host_checks_.pass_back(*check, output_.datagrams);
+    } else if (follows_ledger() && (feature_version_ >= protocol::kHostPactVersion || was_told_of_restore_) &&
+               !ways.contact_of(check->asker).is_revoked && host_checks_.may_pass_on(now_.local)) {
+      session.send(std::move(*check));
     }
   }
 
@@ -434,6 +441,7 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Welcome& welcome) {
     const bool is_first = !clock_.known();
     cluster_ = welcome.cluster;
+    was_told_of_restore_ = welcome.follows_restore;
     if (welcome.follows_restore && !has_table_) restore_is_news_until_ = now_.local + micros(timers::kUnsettledFor);
     take(welcome.clock);
     if (is_first) clock_.note_not_before(welcome.clock, micros(session.chosen_at()));
@@ -480,7 +488,13 @@ class Agent::Parts final : private dataplane::Listener {
   void configure() {
     protocol::Slice slice = *slice_;
     std::ranges::move(ways.ports(), std::back_inserter(slice.ports));
-    dataplane.configure(shut_out_.take(slice), now_);
+    const protocol::Slice& usable = shut_out_.take(slice);
+    shut_out_addresses_.clear();
+    for (std::size_t port = 0; port < slice.ports.size(); ++port) {
+      if (usable.ports[port].far_address != slice.ports[port].far_address)
+        shut_out_addresses_.insert(slice.ports[port].far_address);
+    }
+    dataplane.configure(usable, now_);
     monitor.configure(slice, now_);
   }
 
@@ -660,8 +674,11 @@ class Agent::Parts final : private dataplane::Listener {
   Marking marking_;
   ReportRelay relay_;
   ShutOut shut_out_;
+  absl::flat_hash_set<std::string> shut_out_addresses_;
   HostPost host_post_{ways};
   HostChecks host_checks_{ways};
+  // By its present controller, which therefore answers those, even if the backup had an earlier feature version.
+  bool was_told_of_restore_ = false;
   Micros restore_is_news_until_ = -kNever;  // to a carrier that starts with the first attached chain
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;

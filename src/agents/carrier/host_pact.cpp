@@ -119,13 +119,16 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
     // Another host may have told of a later ledger than this agent's controller has.
     if (version >= end.version || !is_binding_) adopt(key, version, std::move(stints), now, since_local);
     // Unless this agent has gone on serving the end, some host that the restored plant lacks may have.
-    const Micros stops_local =
-        silent_by({.promised_local = restored_local_, .echoed_local = now.local}, restored_local_);
+    const Micros stops_local = restore_settles_local();
     if (now.local < stops_local && end.served.end_us < now.plant - micros(timers::kPromise))
       end.ousted.push_back({protocol::kUnknownHost, -kNever, stops_local});
     end.awaits_since_local = news.awaits_repair ? std::min(since_local, now.local) : kNever;
     end.last_informed_local = news.awaits_repair ? std::min(end.last_informed_local, informed_local_) : kNever;
   }
+}
+
+Micros HostPact::restore_settles_local() const {
+  return silent_by({.promised_local = restored_local_, .echoed_local = restored_local_}, restored_local_);
 }
 
 void HostPact::infer(const Key& key, Micros from_us, Micros until_us, Micros after_us, const Moment& now) {
@@ -157,6 +160,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
   std::erase_if(end.ousted,
                 [&](const Ousted& one) { return one.stops_local < now.local - micros(timers::kStintsKeptFor); });
   const std::map<NodeIndex, Micros> losses = losses_between(end.stints, stints);
+  const auto list = now.local < restore_settles_local() ? std::nullopt : std::optional(++adopted_);
   for (auto& [pair, line] : lines_) {
     if (!is_shared(key, pair)) continue;
     tell(line, key);
@@ -166,7 +170,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     const Micros age_us = end.stints.empty() ? now.plant - loss->second - micros(timers::kPromise) : 0;
     const Micros decided_local = std::min(warned_local, now.local - std::max<Micros>(0, age_us));
     end.ousted.push_back(
-        {pair.second, loss->second, silent_by(line, decided_local), lead_of(pair.second, loss->second, stints)});
+        {pair.second, loss->second, silent_by(line, decided_local), lead_of(pair.second, loss->second, stints), list});
   }
   // A restore can take instances from a node that is no longer a host. It gets no answer now, and so falls silent.
   for (const auto& [host, from_us] : losses) {
@@ -174,7 +178,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     if (end.stints.empty() || hosts == hosts_.end() || has(hosts->second.own, host) || has(hosts->second.far, host))
       continue;
     end.ousted.push_back(
-        {host, from_us, silent_by({.promised_local = now.local, .echoed_local = now.local}, now.local)});
+        {host, from_us, silent_by({.promised_local = now.local, .echoed_local = now.local}, now.local), 0, list});
   }
   end.stints = std::move(stints);
   return true;
@@ -409,8 +413,8 @@ Micros HostPact::answered_until(NodeIndex device, Micros informed_local) const {
 
 bool HostPact::is_contested(const Key& key, Micros name_us, Micros now_local) const {
   const auto found = ends_.find(key);
-  return is_binding_ && found != ends_.end() && std::ranges::any_of(found->second.ousted, [&](const Ousted& one) {
-           return one.from_us <= name_us && now_local < one.stops_local;
+  return found != ends_.end() && std::ranges::any_of(found->second.ousted, [&](const Ousted& one) {
+           return holds(one) && one.from_us <= name_us && now_local < one.stops_local;
          });
 }
 
@@ -424,11 +428,10 @@ bool HostPact::serve(const Key& key, const Instance& instance, const Moment& now
                            : one.lead_us > 0     ? one.lead_us
                                                  : instance.end_us - instance.start_us;
     const Micros earliest_local = instance.start_us - lead_us - (now.plant - now.local);
-    return one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
+    return holds(one) && one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
   };
-  if (is_binding_ && (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others) ||
-                      std::ranges::any_of(end.ousted, may_serve_it)))
-    return false;
+  if (is_binding_ && (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others))) return false;
+  if (std::ranges::any_of(end.ousted, may_serve_it)) return false;
   if (instance.name_us > end.served.name_us) end.served = instance;
   return true;
 }

@@ -4,7 +4,6 @@
 // this only once the cluster has reached kHostPactVersion.
 
 #include <cstdint>
-#include <limits>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,7 +15,7 @@ namespace hollowmere::protocol {
 
 inline constexpr std::uint32_t kHostPactVersion = 5;
 // Stands for a host that an agent's plant lacks.
-inline constexpr NodeIndex kUnknownHost = std::numeric_limits<NodeIndex>::max();
+inline constexpr NodeIndex kUnknownHost = UINT32_MAX;
 
 // One way from a node of this agent to another host of one of its devices.
 struct HostRoute {

@@ -203,7 +203,6 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   if (yields(session, tables, now)) return;
   if (was_replaced(session, tables)) return reject(session.id, "another agent has served its nodes meanwhile", true);
   session.follows_restore |=
-      feature_version_ >= protocol::kHostPactVersion &&
       std::ranges::any_of(session.named, [&](NodeIndex node) { return tables.is_inherited(node); });
   log_.propose({ledger::Register{session.named, session.hello.address, session.key}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {

@@ -176,10 +176,14 @@ std::vector<NodeIndex> hosts_to_tell(const Tables& tables, const Plant& next, co
   if (!spec.attached || tables.feature_version < kChecksAllGrantsFrom) return hosts;
   for (const NodeIndex end : ends_of(spec)) {
     const auto& present = tables.plant->nodes()[end].hosts;
-    const auto is_new = [&](NodeIndex host) { return std::ranges::count(present, host) == 0; };
-    if (std::ranges::none_of(next.nodes()[end].hosts, is_new)) continue;
-    std::ranges::copy_if(present, std::back_inserter(hosts),
-                         [&](NodeIndex host) { return tables.health[node_part(host)].condition != Condition::failed; });
+    const auto& later = next.nodes()[end].hosts;
+    if (std::ranges::is_permutation(present, later)) continue;
+    const bool gains_one =
+        std::ranges::any_of(later, [&](NodeIndex host) { return std::ranges::count(present, host) == 0; });
+    std::ranges::copy_if(present, std::back_inserter(hosts), [&](NodeIndex host) {
+      return (gains_one || std::ranges::count(later, host) > 0) &&
+             tables.health[node_part(host)].condition != Condition::failed;
+    });
   }
   return hosts;
 }
@@ -194,8 +198,8 @@ Harm unavoidable_harm_to(const Tables& tables, const Plant& next, const Chain& c
       const Condition condition = tables.health[node_part(host)].condition;
       if (!is_out_of_touch(condition) && !is_silent(condition)) continue;
       return fmt::format(
-          "its device would get a further host while {} is not heard, and both could serve it; wait until "
-          "that is heard, or switch it off",
+          "its device would get other hosts while {} is not heard, which could then serve it beside a new one, or fall "
+          "silent for lack of a former one; wait until that is heard, or switch it off",
           tables.plant->nodes()[host].id);
     }
     if (claim.kind == SpecClaim::draining) continue;

@@ -1,0 +1,11 @@
+# N2160: an only host that was revoked and replaced served on
+
+**Found by** an independent tester, which is a model. For as long as it ran, the camera had two turns in each cycle, and the PLC heard `lost` beside each result.
+
+**Cause.** A host that has `failed` may be replaced. An only host has no lease, and its successor has a line only to the device's present hosts.
+
+**Fix.** One that has only lost its controllers now [asks its neighbours](../asking-the-neighbours.md). They pass on nothing for a revoked key. So once they have shut it out, they answer by themselves that all of its devices may have another host.
+
+**Test.** `FurtherHost.N2160*`, and the tester's script.
+
+**Left.** A host that is paused or cut off for over 10 s from the revocation on is no longer read by its neighbours, and gets no answer. Switch a revoked machine off.
