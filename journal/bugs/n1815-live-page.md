@@ -21,4 +21,4 @@ The reason that named a healthy camera is N1632.
 **A commit by hand** read like a passed trial, and a cancel's `-m` was not shown, since the change's record had neither. It now keeps who has decided it, from feature version 5 on. The API, `changes` and the page show that.
 `Changes.N1815…` and `test_n1815_*` in `test_page_outcomes.py` test it.
 
-A dead model's gap is an estimate until the sink has reported, and is marked as one.
+A dead model's gap can stay an estimate where the PLC had no miss, since no miss looks like a sink that has yet to report. It is shown as an estimate.
