@@ -15,11 +15,16 @@ The chains of a batch that keeps overrunning are first tried one at a time.
 
 **Tests.** `SlowFramesAreWithheldUntilOneIsQuickAgain` and the four after it in `tests/agent/shared_process_test.cpp`. In one run of the tester's script the others lost 19 of 600 frames, where they had lost 276.
 
-**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period. Slow frames between quick ones are not withheld, which a test marks as expected to fail.
+**Cost.** A camera that has been mended waits up to 30 s for its try. After a batch has overrun for 0.4 s, its chains come back one in each period.
 
-## Slow frames between quick ones: tried and undone
+## Slow frames between quick ones
 
-One quick frame clears the record. So we let each turn that another chain missed put the slow frames ten quick ones in debt, and kept the record until that was paid. The marked test passed.
+One quick frame cleared the record. So we let each turn that another chain missed put the slow frames ten quick ones in debt, and kept the record until that was paid. The marked test passed.
 
 An independent tester, which is a model, then found two worse bugs. A model's own pauses of 0.25 s every 2 s got 138 of one chain's 400 sound frames withheld. And one slow frame after a mended camera brought back a hold of 19 s.
-The record had kept its count of overruns and its hold too. A second try should clear those after a few quick frames in a row.
+The record had kept its count of overruns and its hold too, so that fix was undone.
+
+**The second fix** has no debt. Four quick frames in a row clear the record, as do quick frames for 0.4 s, or one if no other chain has missed a turn.
+`SlowFramesBetweenQuickOnesAreWithheldToo` failed without it, and the two tests after it have the tester's two cases.
+
+**What is left.** Slow frames with four or more quick ones between them are not withheld. They look like a model's own pauses, and a hold would then cost sound frames and help nobody.

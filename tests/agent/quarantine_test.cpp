@@ -68,7 +68,7 @@ TEST_F(Quarantined, TheLastProcessIsKeptForTheOthersUntilTheDeadOnesAreReplaced)
 TEST_F(Quarantined, ADeathOnAFallbackKeepsTheLastProcessOnlyForOtherChains) {
   set_processes(2);
   die_leaving(1);
-  quarantine.note_death_on_fallback(kModel, kBad);
+  quarantine.note_death_beside_another(kModel, kBad);
   EXPECT_TRUE(quarantine.withholds(kModel, kBad, kPeriod, now));
   EXPECT_EQ(seconds_withheld(false), 0);
   EXPECT_FALSE(quarantine.withholds(kModel, kOther, kPeriod, now));
@@ -81,7 +81,7 @@ TEST_F(Quarantined, ADeathOnAFallbackKeepsTheLastProcessOnlyForOtherChains) {
 TEST_F(Quarantined, OneCrashOnAFallbackCostsItsChainOnlyAMomentBesideOthers) {
   set_processes(2);
   die_leaving(1);
-  quarantine.note_death_on_fallback(kModel, kBad);
+  quarantine.note_death_beside_another(kModel, kBad);
   expected_failure("N1830", seconds_withheld(true) < 2);
 }
 

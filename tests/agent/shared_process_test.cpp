@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "model/seats.h"
-#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -135,7 +134,33 @@ TEST_F(SharedProcess, SlowFramesBetweenQuickOnesAreWithheldToo) {
     return answer;
   };
   rig.run(5 * kSecond);
-  expected_failure("N1638", results_in(5 * kSecond)["second"] > 0.9);
+  EXPECT_GT(results_in(5 * kSecond)["second"], 0.9);
+}
+
+TEST_F(SharedProcess, PausesOfTheProgramThatLieApartCostOnlyTheirOwnFrames) {
+  admit_two(9, 1);
+  leave_one_process();
+  for (int pause = 0; pause < 6; ++pause) {
+    run_us["first"] = 250 * kMillisecond;
+    rig.run(100 * kMillisecond);
+    run_us["first"] = 0;
+    rig.run(200 * kMillisecond);
+    EXPECT_GT(results_in(kSecond / 2)["first"], 0.96) << pause;
+  }
+}
+
+TEST_F(SharedProcess, OneSlowFrameAfterACameraIsMendedBringsNoHoldBack) {
+  admit_two(9, 1);
+  leave_one_process();
+  run_us["first"] = 300 * kMillisecond;
+  rig.run(5 * kSecond);
+  run_us["first"] = 0;
+  for (int step = 0; step < 80 && results_in(100 * kMillisecond)["first"] < 0.9; ++step) continue;
+  run_us["first"] = 300 * kMillisecond;
+  rig.run(100 * kMillisecond);
+  run_us["first"] = 0;
+  rig.run(300 * kMillisecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 
 TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
@@ -145,6 +170,43 @@ TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
   rig.run(100 * kMillisecond);
   run_us["first"] = 0;
   rig.run(750 * kMillisecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+class HangingFrames : public SharedProcess {
+ protected:
+  // Each of the first `hangs` frames takes its process for so long. Gives how many of its frames the program gets in
+  // `span`. The chain has a standby, or else shares the program with another.
+  int calls_in(Micros span, std::size_t processes, bool has_standby, int hangs, Micros hang_us = 60 * kSecond) {
+    const Way way{.chain = "first", .bytes = 100};
+    admit(attached(way), changed(attached(way).install(0), [&](Grant&, Spec& spec) { spec.standby = has_standby; }));
+    if (!has_standby) admit(attached({.id = 2, .generation = 2, .chain = "second", .release_us = 250, .bytes = 100}));
+    carriers.set_processes(kEdge1, kModel, processes);
+    carriers.answer = [this, hangs, hang_us](const Carriers::Called& call) {
+      return Carriers::Answer{call.program.role == Role::stage && call.chain == "first" && ++calls_ <= hangs ? hang_us
+                                                                                                             : 0};
+    };
+    rig.run(span);
+    return calls_;
+  }
+
+ private:
+  int calls_ = 0;
+};
+
+// N2141
+TEST_F(HangingFrames, TakeTwoProcessesAndNoMore) { EXPECT_EQ(calls_in(kSecond, 6, false, 100), 2); }
+
+// N2141
+TEST_F(HangingFrames, LeaveTheLastProcessOfACopyIfTheyReachAnother) { EXPECT_EQ(calls_in(kSecond, 2, true, 100), 1); }
+
+TEST_F(HangingFrames, OneOfThemCostsItsChainNoOtherFrame) {
+  calls_in(100 * kMillisecond, 2, false, 1);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
+TEST_F(HangingFrames, AreWithheldOnlyUntilAProcessAnswers) {
+  calls_in(350 * kMillisecond, 3, false, 2, 200 * kMillisecond);
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 

@@ -113,8 +113,13 @@ TEST_P(LastCopy, IsKeptForTheOldSpecThoughADrainedNodeHasAnother) {
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
 }
 
-// N1130. Each copy has two processes, and nothing restarts them.
-TEST(LastProcess, OutlivesDeadlyPicturesThatComeThroughAFallback) {
+// Each copy has two processes, and nothing restarts them. The parameter says whether the chain has a standby.
+// Otherwise it has a fallback.
+using LastProcess = ::testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(FallbackOrStandby, LastProcess, ::testing::Bool());
+
+// N1130
+TEST_P(LastProcess, OutlivesTheDeadlyPicturesOfAProtectedChain) {
   Script plant;
   Programs& programs = plant.agents.programs;
   for (const NodeIndex cell : {0, 1}) plant.set_program("m", edge_of(cell), {2});
@@ -122,7 +127,8 @@ TEST(LastProcess, OutlivesDeadlyPicturesThatComeThroughAFallback) {
   other.stages[0].on = {edge_of(1)};
   plant.admit(other);
   Spec spec = plant.line("c", "m");
-  spec.protection = Protection::edge;
+  spec.standby = GetParam();
+  spec.protection = GetParam() ? Protection::none : Protection::edge;
   plant.admit(spec);
   ASSERT_EQ(plant.status("c")->grants.front().grant->programs.front().node, edge_of(0));
   programs.on_work = [&](const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done) {
@@ -191,14 +197,32 @@ TEST(SickCopy, NorDoesOneThatHasHadNoOtherFrames) {
   expected_failure("N1831", misses_of(plant) <= 2);
 }
 
+// N2142. Only one in several of its instances has a frame.
+TEST(SickCopy, IsLeftByAChainWithASlowFrameRate) {
+  Script plant;
+  for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+  Spec spec = plant.line("c", "m");
+  const Timing& timing = plant.plant->timing();
+  spec.rate = Rate::best(4'000, timing.slots(), timing.slot_us);
+  spec.period_us = spec.rate.period() * timing.slot_us;
+  spec.deadline_us += spec.period_us;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.hears("c", kSecond), Words{"m"});
+  plant.set_program("m", plant.status("c")->grants.front().grant->programs.front().node, {1, Mood::failing});
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
 // The model's processes are ended by a signal while they have a frame of "c" in hand.
 class KilledModel : public ::testing::Test {
  protected:
-  void start(std::initializer_list<NodeIndex> cells, std::size_t processes, Protection protection) {
+  void start(std::initializer_list<NodeIndex> cells, std::size_t processes, Protection protection,
+             bool standby = false) {
     for (const NodeIndex cell : cells) plant.set_program("m", edge_of(cell), {processes});
     plant.admit(plant.line("other", "m", 1));
     Spec spec = plant.line("c", "m");
-    spec.protection = protection;
+    std::tie(spec.protection, spec.standby) = std::pair(protection, standby);
     plant.admit(spec);
     plant.agents.programs.on_work = [this](const attachment::Program& program, const attachment::Turn& turn,
                                            attachment::Done& done) {
@@ -238,6 +262,14 @@ TEST_F(KilledModel, ThatKillsItselfOnEachFrameKeepsTheLastOfThreeCopies) {
   kills = 100;
   plant.run(4 * kSecond);
   EXPECT_LE(100 - kills, 2);
+}
+
+TEST_F(KilledModel, ThatCrashesByChanceCostsAChainWithAStandbyNoFrame) {
+  start({0, 1}, 2, Protection::none, true);
+  std::tie(kills, crashes) = std::pair(1, true);
+  EXPECT_EQ(plant.hears("c", 3 * kSecond), Words{"m"});
+  ASSERT_EQ(kills, 0);
+  EXPECT_FALSE(plant.status("c")->standby_missing);
 }
 
 // N1830

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/protection.h"
 #include "model/state_copy.h"
 #include "model/timers.h"
 
@@ -228,8 +229,8 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     if (message.is_alive()) message.payload = states.end({}, std::nullopt);
     if (copies && message.is_alive() && message.label.content == Content::stage_skip)
       report_.observations.push_back(subject_at(flow, hop + 1));
-    report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, flow.period_us, TurnEnd::spared,
-                             static_cast<std::uint8_t>(stage + 1)});
+    report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, Cycles(flow).length_us(),
+                             TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
   }
   if (!states.is_whole()) return answered_.emplace_back(Answered{std::move(message)}).message.drop(Fate::lost);
@@ -266,6 +267,36 @@ bool Calls::has_rival(const Key& key, Micros release_us, const Window& window) c
     const Call& other = calls_.at(entry.second);
     return other.release_us == release_us && other.start_us < window.due_us && window.start_us < other.due_us;
   });
+}
+
+bool Calls::Call::reaches_another_copy() const { return is_on_fallback || has_twin(*spec); }
+
+// A hang counts as a death only after a second, in which each further frame would take another process. So while a
+// chain's frames are overdue in processes, they get no more of those than Quarantine lets them crash, if other chains
+// may need them.
+bool Calls::may_hang_too_many(Call& call, const Moment& now) {
+  Crew& crew = crews_[call.program];
+  const ChainKey last = std::exchange(crew.last_caller, call.key.chain);
+  if (last != kNoChain && last != call.key.chain)
+    crew.shared_until_us = std::max(crew.shared_until_us, latest_next_frame_us(now.plant, call.between_frames_us()));
+  std::size_t taken = 0;  // of the processes that count as ready
+  std::size_t overdue = 0;
+  bool is_one_late = false;
+  std::erase_if(crew.lone_calls, [&](std::uint64_t tag) {
+    const auto found = calls_.find(tag);
+    if (found == calls_.end() || found->second.grip == Grip::none) return true;
+    const Call& earlier = found->second;
+    if (earlier.frames() != call.frames()) return false;
+    taken += earlier.grip != Grip::hangs ? 1 : 0;
+    overdue += earlier.grip != Grip::in_hand ? 1 : 0;
+    is_one_late |= now.plant > earlier.called_us + earlier.owed_us() + micros(timers::kTick);
+    return false;
+  });
+  call.follows_an_overdue_one = overdue > 0;
+  if (taken >= crew.processes || (now.plant > crew.shared_until_us && !call.reaches_another_copy())) return false;
+  const bool takes_the_last = taken + 1 == crew.processes;
+  return overdue >= (call.is_on_probation ? 1U : 2U) ||
+         ((is_one_late || overdue > 0) && takes_the_last && call.reaches_another_copy());
 }
 
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
@@ -324,11 +355,12 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
-    if (quarantine_.withholds(program, call.frames(), flow.period_us, now.plant) ||
-        slow_frames_.withholds(program, call.frames(), flow.period_us, now.plant) ||
+    if (quarantine_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
+        slow_frames_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
         shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
+    if (may_hang_too_many(call, now)) return on_done({.tag = tags_, .cause = Cause::overran}, now);
     call.finds_it_sick = track_record_.is_sick(program, now.plant) && !flow.holding.is_repair &&
                          !track_record_.are_proven(program, call.frames());
   }
@@ -415,10 +447,12 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
                                                    .first_tag = turns.front().tag,
                                                    .open = turns.size()});
   lanes_[calls_.at(batch->first_tag).key.node].take(batch->first_tag, now.plant + own_us);
-  auto& [processes, busy] = crews_[seating.program];
+  Crew& crew = crews_[seating.program];
+  auto& busy = crew.busy;
+  if (turns.size() == 1) crew.lone_calls.push_back(batch->first_tag);
   std::erase_if(busy, [&](const auto& other) { return other->open == 0 || other->due_us <= seating.start_us; });
   // The process that it was booked with has gone. It may wait for another, but not into other chains' slots.
-  const bool must_wait = busy.size() >= processes;
+  const bool must_wait = busy.size() >= crew.processes;
   for (const attachment::Turn& turn : turns) {
     batch->priority = std::max(batch->priority, calls_.at(turn.tag).priority);
     batch->grants.push_back(calls_.at(turn.tag).grant);
@@ -432,6 +466,7 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
     Call& call = calls_.at(turn.tag);
     call.batch = batch;
+    call.grip = Grip::in_hand;
     call.called_us = now.plant;
     batch->has_probationer |= call.is_on_probation;
     batch->has_slow_suspect |= call.is_slow_suspect;
@@ -485,14 +520,15 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (fate_of(done.cause, false) == Fate::on_time && !call.states.may_keep(done.kept)) done.cause = Cause::too_large;
   if (done.has_died && done.was_killed && excuse_kill(call, now)) done.has_died = false;
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
+  call.grip = done.is_at_work && !done.is_unread ? Grip::overdue : Grip::none;
   if (done.is_at_work) {
     Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;
-    slow.until_us = now.plant + kAwaitOverrun + call.key.period_us;
+    slow.until_us = now.plant + kAwaitOverrun + call.between_frames_us();
     if (call.batch && call.batch->is_proven && call.fate == Fate::overran)
       track_record_.note_sickness(call.program, slow.until_us);
   }
   if (call.batch && done.run_time && !done.has_died)
-    track_record_.note_answer(call.program, call.frames(), call.key.period_us, now.plant);
+    track_record_.note_answer(call.program, call.frames(), call.between_frames_us(), now.plant);
   if (call.batch && --call.batch->open == 0) lanes_[call.key.node].leave(call.batch->first_tag);
   call.is_nothing = done.cause == Cause::nothing;
   if (call.fate == Fate::on_time) call.output = call.states.end(std::move(done.output), done.kept);
@@ -503,8 +539,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
     const bool is_absent = call.fate == Fate::absent && (!done.has_died || call.is_bystander());
     const TurnEnd::Kind kind = is_good ? TurnEnd::good : is_absent ? TurnEnd::absent : TurnEnd::bad;
-    report_.turns.push_back(
-        {call.program, call.key.chain, call.taken_us, call.key.period_us, kind, call.key.stage, call.is_on_trial});
+    report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.between_frames_us(), kind,
+                             call.key.stage, call.is_on_trial});
   }
   note_use_of_process(call, done, now);
   if (done.has_died) note_casualty(call, Casualty::dead, done.was_killed, now);
@@ -518,7 +554,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
 void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
   const auto found = calls_.find(overrun.tag);
   if (found == calls_.end()) return;
-  const Call& call = found->second;
+  Call& call = found->second;
+  call.grip = Grip::none;
   if (call.is_stuck) report_.casualties.push_back({call.program, call.key.chain, call.key.stage, Casualty::answered});
   if (call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   Observation& seen = report_.observations.emplace_back(call.subject);
@@ -531,6 +568,7 @@ void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now)
   const auto found = calls_.find(turn.tag);
   if (found == calls_.end() || found->second.key.stage == 0) return;
   Call& call = found->second;
+  if (turn.is_final) call.grip = call.is_stuck ? Grip::hangs : Grip::none;
   // A large process takes longer to go than a turn lasts.
   if (turn.was_killed && excuse_kill(call, now)) return;
   if (!std::exchange(call.is_stuck, true)) note_overrun(call);
@@ -545,10 +583,12 @@ bool Calls::excuse_kill(const Call& call, const Moment& now) {
 void Calls::note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now) {
   if (!call.batch || call.is_bystander()) return;
   const bool is_alone = call.is_on_probation || call.is_alone();
-  const bool is_repeated = kind == Casualty::dead &&
-                           quarantine_.note_death(call.program, call.frames(), is_alone, call.called_us, now.plant);
-  if (kind == Casualty::dead && is_alone && call.is_on_fallback && !was_killed)
-    quarantine_.note_death_on_fallback(call.program, call.frames());
+  // Processes that hang one after another were not stopped together.
+  const Micros called_us = call.grip == Grip::hangs && call.follows_an_overdue_one ? now.plant : call.called_us;
+  const bool is_repeated =
+      kind == Casualty::dead && quarantine_.note_death(call.program, call.frames(), is_alone, called_us, now.plant);
+  if (kind == Casualty::dead && is_alone && call.reaches_another_copy() && !was_killed)
+    quarantine_.note_death_beside_another(call.program, call.frames());
   report_.casualties.push_back({call.program, call.key.chain, call.key.stage, kind, is_alone, is_repeated});
 }
 
@@ -583,7 +623,11 @@ void Calls::note_overrun(const Call& call) {
 void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
   if (!call.batch) return;
   if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant, now.plant);
-  if (!done.is_at_work) slow_frames_.note_crowded_out(call.program, call.frames());
+  if (!done.is_at_work) {
+    slow_frames_.note_crowded_out(call.program, call.frames());
+  } else if (call.is_alone() || call.is_slow_suspect) {
+    slow_frames_.note_overdue(call.program, call.frames(), call.called_us);
+  }
   if (!call.batch->waits_for.empty())
     shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
 }
@@ -591,7 +635,7 @@ void Calls::note_use_of_process(const Call& call, const attachment::Done& done, 
 void Calls::note_run_time(const Call& call, Duration run_time) {
   if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
   if (micros(run_time) <= call.owed_us() || call.fate == Fate::on_time) {
-    slow_frames_.note_in_time(call.program, call.frames());
+    slow_frames_.note_in_time(call.program, call.frames(), call.between_frames_us());
   } else {
     note_overrun(call);
   }
@@ -634,7 +678,7 @@ void Calls::clear() {
   track_record_.clear();
   slow_frames_.clear();
   shortage_.clear();
-  for (auto& [program, crew] : crews_) crew.busy.clear();
+  for (auto& [program, crew] : crews_) crew = {crew.processes};
   answered_.clear();
 }
 

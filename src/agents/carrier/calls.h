@@ -99,6 +99,9 @@ class Calls {
   struct Crew {
     std::size_t processes = SIZE_MAX;
     std::vector<std::shared_ptr<const Batch>> busy;  // those that were in their slots when the last one started
+    std::vector<std::uint64_t> lone_calls;  // the tags of those without batch mates that may still have a process
+    ChainKey last_caller = kNoChain;
+    Micros shared_until_us = -kNever;  // more than one chain calls the program
   };
 
   // The frames that have come for the batches of a program that begin and end at the same times.
@@ -125,6 +128,9 @@ class Calls {
     Micros until_us = 0;  // when that is forgotten
   };
 
+  // What a call does to the process that it has got.
+  enum class Grip : std::uint8_t { none, in_hand, overdue, hangs };
+
   struct Call {
     Key key;
     attachment::Program program;
@@ -142,6 +148,8 @@ class Calls {
     bool is_stuck = false;         // it has been reported as such
     bool is_slow_suspect = false;  // it is the only frame of its batch that SlowFrames suspects
     bool is_on_fallback = false;
+    bool follows_an_overdue_one = false;  // an earlier one of these frames had a process when it was called
+    Grip grip = Grip::none;
     bool finds_it_sick = false;  // it is a new spec's, and the program overran before it had that spec's frames
     std::int32_t priority = 0;
     GrantId grant = 0;    // whose inputs it got
@@ -157,6 +165,9 @@ class Calls {
     SpecPtr spec;  // whose params it got
 
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
+    // With a frame rate, that is longer than the period in its key.
+    [[nodiscard]] Micros between_frames_us() const { return Cycles(*spec).length_us(); }
+    [[nodiscard]] bool reaches_another_copy() const;
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
     [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
     [[nodiscard]] bool is_alone() const { return batch && batch->grants.size() == 1; }
@@ -166,6 +177,7 @@ class Calls {
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, TurnStates states, const Window& window, const Moment& now);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
+  [[nodiscard]] bool may_hang_too_many(Call& call, const Moment& now);
   void observe(const Call& call, const attachment::Done& done);
   void queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
   void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);

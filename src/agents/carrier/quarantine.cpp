@@ -35,8 +35,8 @@ bool Quarantine::note_death(const attachment::Program& program, const Frames& fr
   return record.is_held;
 }
 
-void Quarantine::note_death_on_fallback(const attachment::Program& program, const Frames& frames) {
-  wards_[program].records[frames].came_on_fallback = true;
+void Quarantine::note_death_beside_another(const attachment::Program& program, const Frames& frames) {
+  wards_[program].records[frames].reach_another_copy = true;
 }
 
 void Quarantine::note_answer(const attachment::Program& program, const Frames& frames) {
@@ -67,9 +67,9 @@ bool Quarantine::withholds(const attachment::Program& program, const Frames& fra
   // Nothing has replaced the processes that died, so nothing would replace the last one.
   const bool is_last = ward.processes == 1 && record.processes_before > 1;
   const bool needs_the_last = is_last && record.is_shared;
-  // The chains of the copy that the fallback stands in for may be on their way here.
+  // The chains of that other copy may be on their way here.
   const bool spares_it =
-      record.came_on_fallback && (needs_the_last || (is_last && now < record.died_us + micros(timers::kFailAfter)));
+      record.reach_another_copy && (needs_the_last || (is_last && now < record.died_us + micros(timers::kFailAfter)));
   if (!record.is_held && !spares_it) return false;
   record.active_us = now;
   if (!record.is_held) return true;

@@ -34,9 +34,10 @@ class Quarantine {
   // `is_alone` if no other frame in hand can have been the cause. Returns whether these frames will now be withheld.
   bool note_death(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us,
                   Micros now);
-  // The frames of that death came on a fallback, so they may just have killed another node's process too. If other
-  // chains call the program here, those frames get its last process only when a dead one has been replaced.
-  void note_death_on_fallback(const attachment::Program& program, const Frames& frames);
+  // The frames of that death came on a fallback, or on one of two grants that both carry them. So they may just have
+  // killed another node's process too. If other chains call the program here, those frames get its last process only
+  // when a dead one has been replaced.
+  void note_death_beside_another(const attachment::Program& program, const Frames& frames);
   // The program has lived through one of the frames.
   void note_answer(const attachment::Program& program, const Frames& frames);
   // Call this after `note_death`, if a death is the cause.
@@ -60,7 +61,7 @@ class Quarantine {
     bool is_held = false;
     std::optional<Micros> held_from_us;  // the first frame that found the program ready again
     bool is_shared = false;              // other chains call the program too
-    bool came_on_fallback = false;
+    bool reach_another_copy = false;
     std::size_t processes_before = 0;  // the first death
   };
 

@@ -1,6 +1,7 @@
 #include "carrier/slow_frames.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/timers.h"
 
@@ -11,18 +12,29 @@ namespace {
 constexpr std::int32_t kFewestOverruns = 3;
 // The program may have been slow on any frame, and be well again.
 constexpr Micros kFirstHold = micros(timers::kFailingAfter);
+// In a row. Slow frames that lie further apart may be the program's own pauses.
+constexpr std::int32_t kQuickFramesToClear = 4;
 
 }  // namespace
 
+void SlowFrames::note_overdue(const attachment::Program& program, const Frames& frames, Micros called_us) {
+  auto& records = records_[program];
+  Record& record = records.try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second;
+  // The first slow frame after quick ones was the try.
+  if (std::exchange(record.quick_frames, 0) > 0) record.next_try_us = called_us + record.hold_us;
+}
+
 void SlowFrames::note_overrun(const attachment::Program& program, const Frames& frames, bool is_alone,
                               Micros called_us) {
-  auto& records = records_[program];
+  note_overdue(program, frames, called_us);
+  auto& records = records_.at(program);
+  Record& record = records.at(frames);
   // One more chain's frames are slow, so it is open again whether a hold helps anybody.
-  if (!records.contains(frames)) {
-    for (auto& [other, record] : records) record.has_harmed = false;
+  if (++record.overruns == 1) {
+    for (auto& [other, known] : records) {
+      known.has_harmed &= other == frames;
+    }
   }
-  Record& record = records.try_emplace(frames, Record{.since_us = called_us, .active_us = called_us}).first->second;
-  ++record.overruns;
   record.lone_overruns += is_alone ? 1 : 0;
 }
 
@@ -31,20 +43,26 @@ std::optional<std::int32_t> SlowFrames::suspicion_of(const attachment::Program& 
   const auto found = records_.find(program);
   if (found == records_.end()) return std::nullopt;
   const auto own = found->second.find(frames);
-  if (own == found->second.end() || own->second.overruns < kFewestOverruns ||
+  if (own == found->second.end() || !own->second.is_slow() || own->second.overruns < kFewestOverruns ||
       now - own->second.since_us < micros(timers::kDoubtAfter))
     return std::nullopt;
   return own->second.lone_overruns;
 }
 
-void SlowFrames::note_in_time(const attachment::Program& program, const Frames& frames) {
-  if (const auto found = records_.find(program); found != records_.end()) found->second.erase(frames);
+void SlowFrames::note_in_time(const attachment::Program& program, const Frames& frames, Micros period_us) {
+  const auto found = records_.find(program);
+  if (found == records_.end()) return;
+  const auto own = found->second.find(frames);
+  if (own == found->second.end()) return;
+  const std::int32_t quick = ++own->second.quick_frames;
+  if (!own->second.has_harmed || quick >= kQuickFramesToClear || quick * period_us >= micros(timers::kDoubtAfter))
+    found->second.erase(own);
 }
 
 void SlowFrames::note_crowded_out(const attachment::Program& program, const Frames& frames) {
   const auto found = records_.find(program);
   if (found == records_.end() || found->second.contains(frames)) return;
-  for (auto& [slow, record] : found->second) record.has_harmed |= slow.chain != frames.chain;
+  for (auto& [slow, record] : found->second) record.has_harmed |= slow.chain != frames.chain && record.is_slow();
 }
 
 bool SlowFrames::withholds(const attachment::Program& program, const Frames& frames, Micros period_us, Micros now) {
@@ -60,6 +78,7 @@ bool SlowFrames::withholds(const attachment::Program& program, const Frames& fra
   }
   Record& record = own->second;
   record.active_us = now;
+  if (!record.is_slow()) return false;
   if (!record.has_harmed || now > record.shared_until_us ||
       suspicion_of(program, frames, now).value_or(0) < kFewestOverruns) {
     record.hold_us = 0;

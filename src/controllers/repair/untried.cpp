@@ -10,7 +10,7 @@ namespace {
 
 // An agent reports a chain after three failed frames that span kDoubtAfter, and the first may be a period away.
 Micros time_to_be_doubted(const Spec& spec) {
-  const Micros period_us = longest_period_us(spec);
+  const Micros period_us = Cycles(spec).length_us();
   return 2 * period_us + std::max(period_us, micros(timers::kDoubtAfter)) + latest_deadline_us(spec) +
          micros(timers::kOverdueAfter);
 }

@@ -1,0 +1,18 @@
+# N2141: frames that hung a model took every process of both copies
+
+**Found by** an independent tester, which is a model.
+
+**It showed** when a protected chain's frames sent the model into an endless loop. All twelve processes of two copies hung, and a sound chain was revoked.
+
+**Cause.** A hang counts as a death after 1.2 s. Until then each further frame went to the next idle process, and those deaths all counted as one.
+
+**Fix.** A frame that is overdue in a process counts as a death for as long as it stays there (`may_hang_too_many` in `carrier/calls.cpp`). So a chain's frames get no third process, no second one while they are on probation, and not the last one of a copy if they reach another too.
+That holds if another chain calls the copy, or the frames reach another. Processes that hang one after another count as so many deaths.
+
+**Not chosen.** To withhold frames after the first would stop a chain for a second whenever one process stalls.
+
+**Tests.** `HangingFrames` in `tests/agent/shared_process_test.cpp`.
+
+**Cost.** While two processes overrun on a chain's frames, a third does not get the next.
+
+**What is left.** A frame is overdue only when it could no longer meet its deadline. If that leaves several periods, as many processes of the first copy hang. A batch's frames are not counted, since any of them may be the cause.
