@@ -166,5 +166,39 @@ TEST_F(Deaths, NorIsOneOnWhichNoOtherChainMayRun) {
   EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
 }
 
+// N2144. The first of its two processes has been given up, and the second is about to be.
+TEST_F(Deaths, ACopyOnWhichTheSuspectStillRunsIsNotLeftToTheOthers) {
+  told[kEdgeC].processes = 0;
+  run_on(kEdgeA, "c");
+  run_on(kEdgeB, "sound");
+  die(kEdgeA, {"c"}, true);
+  restart(kEdgeA);
+  EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
+}
+
+// N2144. It would otherwise get a fallback there.
+TEST_F(Deaths, NorIsOneToWhichItHasMoved) {
+  run_on(kEdgeB, "c");
+  run_on(kEdgeC, "sound");
+  die(kEdgeA, {"c"}, true);
+  EXPECT_THAT(barred("c"), ElementsAre(kEdgeC));
+}
+
+// N2140
+TEST_F(Deaths, TheOnlyCopyIsKeptForAChainThatAwaitsReadmission) {
+  for (const NodeIndex node : {kEdgeB, kEdgeC}) told[node].processes = 0;
+  Spec spec = attached("sound");
+  spec.readmit = true;
+  Chain chain;
+  std::tie(chain.spec, chain.state) = std::pair(std::make_shared<const Spec>(spec), State::revoked);
+  tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
+  die(kEdgeA, {"c"}, true);
+  restart(kEdgeA);
+  EXPECT_THAT(barred("c"), IsEmpty());
+  die(kEdgeA, {"c"}, true);
+  restart(kEdgeA);
+  EXPECT_THAT(barred("c"), ElementsAre(kEdgeA));
+}
+
 }  // namespace
 }  // namespace hollowmere::health

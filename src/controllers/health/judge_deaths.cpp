@@ -66,6 +66,8 @@ void clear_batch_mates(Suspects& suspects) {
   }
 }
 
+bool awaits_readmission(const Version& version) { return version.state == State::revoked && version.spec->readmit; }
+
 // What the ledger says of the suspects and of their programs' users. It takes one pass over all chains.
 class Usage {
  public:
@@ -115,9 +117,10 @@ class Usage {
       }
     }
     for (const Version* version : chain.all_versions()) {
+      if (version->over() && !awaits_readmission(*version)) continue;
       for (const Stage& stage : version->spec->stages) {
         const auto wanted = blameless_stages_.find(key_of_name(stage.program));
-        if (wanted != blameless_stages_.end() && !version->over() && suspect_of(wanted->first, key) == nullptr)
+        if (wanted != blameless_stages_.end() && suspect_of(wanted->first, key) == nullptr)
           wanted->second.push_back(&stage);
       }
     }
@@ -148,7 +151,7 @@ class Usage {
 // A chain that has no results is placed again by itself, so its frames would kill the next copies as soon as the last
 // deaths were forgotten.
 bool is_still_trying(const Chain& chain) {
-  return chain.is_failing || chain.state == State::displaced || (chain.state == State::revoked && chain.spec->readmit);
+  return chain.is_failing || chain.state == State::displaced || awaits_readmission(chain);
 }
 
 std::vector<NodeIndex> ready_copies(const AttachedPrograms& present, std::span<const AttachedProgram> verdicts,
@@ -194,9 +197,13 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
   if (left.size() > 1) std::erase_if(left, [&](NodeIndex node) { return !usage.is_needed_on(suspect.program, node); });
   const auto of_others = usage.nodes_of(suspect, false);
   const auto own = usage.nodes_of(suspect, true);
+  // If its frames are deadly, the copies that they reach already are as good as gone.
+  const auto is_own = [&](NodeIndex node) { return own.contains(node); };
+  const bool has_one_beyond = std::ssize(left) - std::ranges::count_if(left, is_own) == 1;
   const auto is_open = [&](NodeIndex node) {
     const auto death = std::ranges::find(deaths, node, &Death::node);
-    const bool is_last = copies.size() == 1 || left == std::vector{node};
+    const bool is_last = copies.size() == 1 || left == std::vector{node} ||
+                         (has_one_beyond && !is_own(node) && std::ranges::count(left, node) > 0);
     if (has_had_all_tries && death == deaths.end()) return false;
     // The chains of a copy that it has killed are going to need the last one.
     if (is_blamed) return is_last ? of_others.empty() : !of_others.contains(node);
