@@ -1,17 +1,19 @@
-# N1620, open: a PLC that limits pings is called `failed`
+# N1620: a PLC that limits pings was called `failed`
 
-**Found by** an independent tester, which is a model. A sound PLC answered 100 pings and then one a second. Its chain was revoked. With a milder limit its stretch is `degraded`, and new chains are refused.
+**Found by** an independent tester, which is a model. A sound PLC answered 100 pings and then one a second. Its chain was revoked. With a milder limit its stretch was `degraded`, and new chains were refused.
 
-**Cause.** A host trusts a device after 40 answers in a row, which a limit with a larger burst lets through. After that, its silence is the same as a dead device's for as long as the 0.9 s of a verdict.
+**Cause.** A host trusts a device after 40 answers in a row, which a limit with a larger burst lets through. After that, its silence was the same as a dead device's.
 
-**Thought through, and not built.**
+**Fix.** The host already [knocks](n1586-lost-on-the-plcs-cable.md) after a lost ping. An answered knock now speaks for the device too (`agent/device_watch.cpp`):
 
-| Idea | Why not |
-|---|---|
-| More answers before trust | It moves the threshold, and leaves every device unwatched for longer. |
-| Distrust a device whose answers come singly | The first may come after the verdict, and a very lossy cable looks the same. |
-| Ask in a second way when pings are lost | ARP needs a privilege that the agent lacks. A TCP connection to a closed port would work, but twenty a second look like a port scan, which is no safe default beside a PLC. |
+- It puts off a silence until no ping has been answered for 1.2 s. If a firewall answers for a dead device, the verdict is then final at once, and its chains still have their two seconds.
+- After two lone answers with only knocks between them, the device surely limits pings. Several hosts share those answers, so the knocks then vouch for 10 s.
+- Lost pings degrade a stretch only if a knock was lost too within 30 s, as on a lossy cable.
 
-**What to do.** Let the device answer 20 pings a second from each host, or none at all.
+**Not chosen.** More answers before trust only move the threshold. To stop watching such a device would hide its death.
 
-**Test.** Its script in `tests/known/finds/open.txt` is expected to fail.
+**Tests.** `Knocks` in `tests/agent/device_watch_test.cpp`, and `test_n1620…` in `tests/networks/test_hosted_devices.py`. The test that had a device fail after 0.5 s of knocks alone now asks for that after 1.3 s, with the date of the last ping.
+
+**Cost.** Such a device gets up to 20 knocks a second from each host, for good. Behind a firewall that refuses in its place, a dead device fails after 1.25 s instead of 0.9 s, or after 10 s if it limited pings, and lost pings do not show a lossy cable beyond that firewall.
+
+**What nobody can know.** A device that limits pings and also ignores port 7 looks dead for as long as a verdict may take.

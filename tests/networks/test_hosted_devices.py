@@ -67,6 +67,47 @@ class PingSocket(BedTest):
         bed.shell("edge-1", "echo 0 0 > /proc/sys/net/ipv4/ping_group_range")
         self.await_trust(1)
 
+    def admit_from_plc(self, cluster, name):
+        cluster.cli("apply", "-f", "-", given=json.dumps(
+            {"id": name, "source": "plc", "sink": "plc", "deadline_us": 90_000, "bytes": 1_000, "stages": []}))
+
+    def limit_pings(self, bed, rate):
+        bed.shell("plc", "nft 'table ip guard { chain in { type filter hook input priority 0; "
+                         f"icmp type echo-request limit rate over {rate} packets drop; }}; }}'")
+
+    def test_n1620_a_plc_that_limits_pings_keeps_its_chain_and_takes_another(self):
+        bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), (device("plc"), 1)]))
+        cluster = Cluster(bed, self.folder, controllers=1).up()
+        self.await_trust(1)
+        self.admit_from_plc(cluster, "first")
+        self.limit_pings(bed, "1/second burst 1")
+        time.sleep(8)
+        self.assertEqual(cluster.get("/v1/chains/first")["state"], "running")
+        self.admit_from_plc(cluster, "second")
+
+    def test_n2143_knocks_and_their_answers_are_not_reserved(self):
+        bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), (device("plc"), 1)]))
+        Cluster(bed, self.folder, controllers=1).up()
+        self.await_trust(1)
+        self.limit_pings(bed, "10/second burst 1")
+        time.sleep(1)
+        self.assertEqual([bed.queues()["sw-1", port]["packets"] for port in ("to-plc", "to-edge-1")], [0, 0])
+
+    def test_w1_a_host_that_restarts_misses_a_plc_that_has_been_switched_off_meanwhile(self):
+        bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), (device("plc"), 1)]))
+        cluster = Cluster(bed, self.folder, controllers=1).up()
+        cluster.kill("edge-1")
+        cluster.start_agent("edge-1", "--data-dir", self.folder / "edge-1")
+        harness.wait_for((self.folder / "edge-1/watched-devices").exists, "the host to save that it watches the PLC")
+        cluster.kill("edge-1")
+        bed.cut("to-plc")
+        cluster.start_agent("edge-1", "--data-dir", self.folder / "edge-1")
+        time.sleep(1.5)  # for the verdict on the host's own absence to end
+        harness.wait_for(lambda: [cluster.get(f"/v1/nodes/{node}")["condition"] for node in ("edge-1", "plc")]
+                         == ["healthy", "failed"], "the PLC to be missed")
+        bed.restore("to-plc")
+        harness.wait_for(lambda: cluster.get("/v1/nodes/plc")["condition"] == "healthy", "its answers to count")
+
     def test_n1619_pings_that_wait_for_dead_devices_hold_up_no_others(self):
         dead = [f"far-{number}" for number in range(8)]
         bed = self.build(ring(3, [(edge(1), 1), (edge(2), 2), *((device(name), 1) for name in ["plc", *dead])]))

@@ -230,6 +230,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (monitor.take_news()) session.note_news();
     if (devices.take_news()) session.note_news();
+    if (auto watched = devices.take_watched()) output_.watched_devices = std::move(watched);
     for (const std::string& parts : devices.take_newly_watched())
       output_.remarks.push_back(fmt::format("The device beyond {} answers pings, and is watched from now on.", parts));
     if (session.heartbeat_due(host_time(now_.local))) {

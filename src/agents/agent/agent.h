@@ -32,10 +32,11 @@ struct Output {
   std::vector<Datagram> datagrams;
   std::vector<Ping> pings;
   std::vector<carrier::Order> for_carrier;
-  std::optional<protocol::TimeMark> time_mark;  // to be saved for the next process's Settings
-  std::vector<std::string> remarks;             // rare events, as sentences for the operator's log
-  std::optional<std::string> rejected;          // a controller says that the settings are wrong: stop the process
-  bool starts_afresh = false;                   // and then begin again with nothing but the settings
+  std::optional<protocol::TimeMark> time_mark;                // to be saved for the next process's Settings
+  std::optional<std::vector<WatchedDevice>> watched_devices;  // likewise
+  std::vector<std::string> remarks;                           // rare events, as sentences for the operator's log
+  std::optional<std::string> rejected;  // a controller says that the settings are wrong: stop the process
+  bool starts_afresh = false;           // and then begin again with nothing but the settings
 };
 
 // Since the process started.

@@ -11,6 +11,14 @@
 
 namespace hollowmere::agent {
 
+// The two addresses of a stretch over which a real device has answered pings steadily.
+struct WatchedDevice {
+  std::uint32_t own_ip = 0;
+  std::uint32_t device_ip = 0;
+  bool operator==(const WatchedDevice&) const = default;
+  TAGS(own_ip = 1, device_ip = 2);
+};
+
 struct Settings {
   std::vector<std::string> nodes;  // switches and edge nodes
   std::string address;             // its contact (net/contact.h): where its neighbours send frames, and its key
@@ -23,6 +31,7 @@ struct Settings {
   std::optional<protocol::TimeMark> time_mark;  // the last that an earlier process has saved
   bool has_booted = false;                      // since then, so the carrier's more exact record is gone
   protocol::RelayKey relay_key;
+  std::vector<WatchedDevice> watched_devices;  // as an earlier process has saved them
 };
 
 }  // namespace hollowmere::agent

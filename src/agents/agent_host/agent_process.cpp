@@ -14,6 +14,7 @@
 #include "agent_host/echo_socket.h"
 #include "agent_host/knocker.h"
 #include "agent_host/time_mark_file.h"
+#include "agent_host/watched_file.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/priority.h"
@@ -73,7 +74,7 @@ class AgentProcess {
         socket_(loop_, options.listen, options.advertise, options.controllers, keys_, payloads_.port()),
         carrier_(loop_, payloads_, keys_, socket_.contact(), {net::random_number(), options.injects_jitter},
                  options.programs, options.data_dir),
-        agent_(completed(options, socket_.contact(), time_mark_), monotonic_now()) {
+        agent_(with_watched_devices(completed(options, socket_.contact(), time_mark_)), monotonic_now()) {
     if (!options.fault_socket.empty()) {
       faults_.emplace(loop_, options.fault_socket, [this](std::string_view line) { return obey(line); });
     }
@@ -110,6 +111,12 @@ class AgentProcess {
   }
 
  private:
+  // An agent that may no longer send pings would take all of those devices for dead.
+  agent::Settings with_watched_devices(agent::Settings settings) {
+    if (!watched_.devices().empty() && echoes_.may_send()) settings.watched_devices = watched_.devices();
+    return settings;
+  }
+
   // False if some are still waiting.
   bool read_datagrams(Micros now) {
     return socket_.drain(now + kLongestRead, [&](std::string_view from, std::string_view bytes, Micros arrived) {
@@ -173,6 +180,7 @@ class AgentProcess {
     socket_.send(output.datagrams);
     echoes_.send(output.pings, monotonic_now());
     if (output.time_mark) time_mark_.save(*output.time_mark);
+    watched_.save(std::move(output.watched_devices));
     knocker_.send(output.pings, monotonic_now());
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
@@ -271,6 +279,7 @@ class AgentProcess {
   CarrierThread::Report carried_;  // only its counters
   SlewMeter slew_;
   TimeMarkFile time_mark_{options_.data_dir};
+  WatchedFile watched_{options_.data_dir};
   agent::Agent agent_;
   std::optional<net::CommandSocket> faults_;
   std::vector<net::ConnectionPtr> connections_{options_.controllers.size()};

@@ -18,7 +18,7 @@ struct AgentOptions {
   std::filesystem::path credentials;
   std::filesystem::path fault_socket;  // empty for none
   attachment::Settings programs;       // with an empty socket, none can attach
-  std::filesystem::path data_dir;      // see StateFiles and TimeMarkFile
+  std::filesystem::path data_dir;      // see StateFiles, TimeMarkFile and WatchedFile
   std::uint16_t payload_port = 0;      // on the host of `listen`; 0 picks a free one
   bool injects_jitter = false;         // see carrier::Settings
 };

@@ -13,6 +13,8 @@ namespace hollowmere::agent_host {
 // the first ping. While the process may not, no device is heard: it logs one warning, and tries again each second.
 class EchoSocket {
  public:
+  // Whether this process may send pings. It opens the socket to find that out.
+  bool may_send() { return socket_.descriptor || open(); }
   void send(std::span<const agent::Ping> pings, Micros now_local);
   // Hands over the answers that are waiting. It never wakes the loop, since they can wait for the next tick.
   void drain(absl::FunctionRef<void(const agent::Echo&)> take);

@@ -86,7 +86,9 @@ class Printer {
     say("  2. keep-alives ({})", mark(keep_alive_dscp(packets), keep_alive_pcp(packets)));
     print_line("  3. other traffic");
     say("Allow an MTU of {} there, and turn off pause frames and energy saving.", packets.mtu);
-    print_line("Where a port is to set the mark, ICMP gets that of the keep-alives, and all else the reserved one.");
+    print_line(
+        "Where a port is to set the mark, ICMP and TCP port 7 get that of the keep-alives, and all else the reserved "
+        "one.");
     print_line("On every other port, clear those two marks from what comes in.");
     for (const NodeSetup& setup : setups) {
       print_line("");

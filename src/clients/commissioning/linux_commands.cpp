@@ -205,8 +205,9 @@ class Script {
         rules.push_back(from + " accept");
       } else if (!port.marked_destinations.empty()) {
         const std::string to_hosts = fmt::format("{} ip daddr {}", from, nft_set(port.marked_destinations, ip_text));
-        // Its answers to its hosts' pings are not booked.
-        rules.push_back(fmt::format("{} ip protocol icmp ip dscp set {} accept", to_hosts, keep_alive_dscp(packets_)));
+        // Its answers to its hosts' pings and knocks are not booked.
+        for (const char* answer : {"ip protocol icmp", "tcp sport 7"})
+          rules.push_back(fmt::format("{} {} ip dscp set {} accept", to_hosts, answer, keep_alive_dscp(packets_)));
         rules.push_back(fmt::format("{} ip dscp set {} accept", to_hosts, packets_.dscp));
       }
     }
@@ -307,8 +308,11 @@ class Script {
     std::vector<std::string> rules;
     for (const PortSetup& card : setup_.ports) {
       if (card.marked_destinations.empty()) continue;
-      rules.push_back(fmt::format("ip saddr {} ip daddr {} ip protocol != icmp ip dscp set {}", nft_set(own, ip_text),
-                                  nft_set(card.marked_destinations, ip_text), packets_.dscp));
+      const std::string to_devices =
+          fmt::format("ip saddr {} ip daddr {}", nft_set(own, ip_text), nft_set(card.marked_destinations, ip_text));
+      // Its pings and its knocks at the echo port are not booked.
+      rules.push_back(fmt::format("{} ip protocol != icmp ip dscp set {}", to_devices, packets_.dscp));
+      rules.push_back(fmt::format("{} tcp dport 7 ip dscp set {}", to_devices, keep_alive_dscp(packets_)));
     }
     if (method_.pinning == Pinning::vlans) {  // a VLAN's interface takes the PCP from a packet's priority
       rules.push_back(fmt::format("meta priority set ip dscp map {{ {} : 0:{}, {} : 0:{} }}", packets_.dscp,

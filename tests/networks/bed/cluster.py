@@ -53,10 +53,10 @@ class Cluster:
                        "--credentials", self.certs / name, "--controllers", self.members,
                        "--listen", "0.0.0.0", "--api", "0.0.0.0")
 
-    def start_agent(self, host: str) -> None:
+    def start_agent(self, host: str, *options: object) -> None:
         self.start(host, self.bed.binary, "agent", "--nodes", host, "--controllers", self.members,
                    "--credentials", self.certs / f"agent-{host}", "--listen", "0.0.0.0:7403", "--payload-port", 7404,
-                   "--program-socket", self.folder / host / "programs/agent")
+                   "--program-socket", self.folder / host / "programs/agent", *options)
 
     def start(self, machine: str, *command: object, **options: Any) -> subprocess.Popen[bytes]:
         """A program that is started so finds that machine's agent."""
