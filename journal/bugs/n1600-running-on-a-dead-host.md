@@ -10,6 +10,19 @@
 
 **Tests.** `AChainLeavesAServerThatDiesWithBothItsWitnesses` in `tests/simulation/one_switch_test.cpp` failed before the second fix. The test after it has the same servers lose only the controllers.
 
-**Guessed wrongly.** The first form asked only that another agent on the switch is heard ([N1821](n1821-one-heard-server.md)). So if only one server is left, a chain beyond its two witnesses still says `unheard`.
+**Guessed wrongly.** The first form asked only that another agent on the switch is heard ([N1821](n1821-one-heard-server.md)).
 
 **Cost.** A server that loses only the controllers while both its witnesses die counts as failed, as it does when fewer fall silent.
+
+## If only one server is left
+
+A chain beyond that server's two witnesses still said `unheard`, since no two agents were left to show that the switch works.
+
+**Fix.** A host's pings show it too (`is_of_the_last_host` in `health/judge.cpp`). They count if no keep-alive at all arrives there, so its clock is not at fault, and if they were answered well after those stopped, so its cable is not.
+When a cable comes back, a ping may cross it first. So they do not count within 0.3 s of the end of any silence.
+
+**Tests.** `AChainGoesToTheOnlyServerThatIsLeft`, and `NorDoesAHostThatIsHeardAlone…` for the faults of N1821.
+
+**Cost.** If all other servers lose the controllers, and a firewall of this one drops keep-alives but not pings, the others count as failed.
+
+**What nobody can know.** A last server that pings no device cannot tell the others' death from a cut of its own cable. The chain then keeps its grant and says `unheard`, as promise 6 asks when most of a plant falls silent.

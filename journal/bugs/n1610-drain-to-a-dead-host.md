@@ -10,3 +10,6 @@
 Taking the old grant back was not tried, since both hosts have been told the instant of the handover by then.
 
 **Test.** `AProtectedChainListsTheHostThatADrainIsTakingItTo` in `tests/simulation/one_switch_test.cpp` failed before the fix.
+
+**Why the chain cannot go back.** The old grant has drained, and the operator has been told so, some 0.8 s before the death is final. A chain that returned then would run on a server that is being switched off.
+`AChainStaysOnItsHostIfTheOneThatADrainIsTakingItToDies` is marked as expected to fail.

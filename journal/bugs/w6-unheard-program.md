@@ -6,7 +6,8 @@
 
 **Fix.** Once that node is `unreachable`, the absence ages by plant time (`judge_unheard_losses`), and the chain is repaired or revoked as usual. If the node is `unheard`, the controllers may be the island, and the chain says so.
 
-**Still open.** The same for a suspect link whose two agents both lose the controllers, if no neighbour relays their reports. That chain says `unheard`.
+**A suspect link whose two agents both lose the controllers** was listed as the rest of this bug. A script tried all 16 ways in which the other four agents of a ring can lose them too. The chain was revoked in time in 15, since reports are relayed.
+It said `unheard` only when no agent at all was heard, which is what promise 6 asks. `AChainIsRevokedInTimeThoughBothEnds…` keeps the hardest of the 15. Plants with passive switches were not tried so.
 
 **Test.** `AChainIsRevokedInTimeIfNobodyCanTellWhetherItsProgramIsBack` in `tests/simulation/room_test.cpp` replaces a test that also accepted `unheard`, and failed before the fix.
 

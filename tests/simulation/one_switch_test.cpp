@@ -33,6 +33,18 @@ TEST(OneSwitch, AChainLeavesAServerThatDiesWithBothItsWitnesses) {
 }
 
 // N1600
+TEST(OneSwitch, AChainGoesToTheOnlyServerThatIsLeft) {
+  Script plant(1, one_switch(4, {server(1), server(3)}));
+  plant.admit(line_on(plant, {server(1), server(3)}));
+  ASSERT_EQ(node_of_stage(plant), server(1));
+  plant.run(2 * kSecond);
+  for (const std::uint32_t number : {0, 1, 2}) plant.breakdowns.inflict(Kind::kill, server(number));
+  plant.run(2 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::running);
+  EXPECT_EQ(node_of_stage(plant), server(3));
+}
+
+// N1600
 TEST(OneSwitch, AChainWhoseServersOnlyLoseTheControllersStaysAndSaysUnheard) {
   Script plant(1, one_switch(5, {server(1), server(3)}));
   plant.admit(line_on(plant, {server(1), server(4)}));
@@ -70,6 +82,27 @@ TEST(OneSwitch, NorByGettingItsCableBackWhileItsWitnessesCountAsFailed) {
   do_to_cable(agent::Fault::Kind::restore);
   plant.run(2 * kSecond);
   EXPECT_EQ(plant.status("c")->state, State::running);
+}
+
+// N1600. Its pings pass throughout, or are back before its keep-alives.
+TEST(OneSwitch, NorDoesAHostThatIsHeardAloneByAFaultOfItsOwn) {
+  for (const Micros lasts : {100 * kMillisecond, 400 * kMillisecond, 1'500 * kMillisecond, Micros{0}}) {
+    Script plant(1, one_switch(4, {server(0), server(2)}));
+    set_mode(plant, server(0), Mode::cordoned);
+    plant.admit(line_on(plant, {server(2)}));
+    set_mode(plant, server(0), Mode::open);
+    plant.run(2 * kSecond);
+    const auto do_to_cable = [&](agent::Fault::Kind kind) {
+      for (Agents::Host& host : plant.agents.hosts())
+        plant.agents.tell_of_network(host, {.kind = kind, .links = {"to-edge0"}, .if_crossed = true});
+    };
+    for (const std::uint32_t number : {1, 2, 3}) plant.breakdowns.inflict(Kind::cut_management, server(number));
+    lasts == 0 ? void(plant.breakdowns.inflict(Kind::skew, server(0))) : do_to_cable(agent::Fault::Kind::silence);
+    plant.run(lasts);
+    do_to_cable(agent::Fault::Kind::restore);
+    const auto is_condemned = [&] { return is_silent(plant.record.tables().health[node_part(server(2))].condition); };
+    EXPECT_FALSE(plant.world.run_until(2 * kSecond, is_condemned)) << lasts;
+  }
 }
 
 // N1602
@@ -237,6 +270,31 @@ TEST(OneSwitch, AProtectedChainListsTheHostThatADrainIsTakingItTo) {
   for (int step = 0; step < 1'000 && !takes(server(1)); ++step) plant.run(kMillisecond);
   EXPECT_TRUE(is_exposed(server(0)));
   EXPECT_TRUE(is_exposed(server(1)));
+}
+
+TEST(OneSwitch, AChainStaysOnItsHostIfTheOneThatADrainIsTakingItToDies) {
+  Script plant(1, one_switch(4, {server(0), server(1)}));
+  plant.admit(line_on(plant, {server(2)}));
+  const auto takes_the_other = [&] {
+    return std::ranges::any_of(plant.status("c")->grants, [&](const Holding& one) {
+      return one.phase == Phase::active && uses(*plant.plant, *one.grant, node_part(server(1)));
+    });
+  };
+  ASSERT_FALSE(takes_the_other());
+  set_mode(plant, server(0), Mode::draining);
+  ASSERT_TRUE(plant.world.run_until(kSecond, takes_the_other));
+  plant.breakdowns.inflict(Kind::kill, server(1));
+  plant.run(2 * kSecond);
+  expected_failure("N1610", plant.status("c")->state == State::running);
+}
+
+// The agents cannot read their own keep-alives as fast as those come.
+TEST(OneSwitch, AgentsThatLagGetNoHealthyChainRevoked) {
+  Script plant(1, one_switch(8, {server(0)}));
+  plant.admit(line_on(plant, {server(1)}));
+  plant.agents.set_time_for_a_datagram(20 * kMillisecond);
+  plant.run(4 * kSecond);
+  expected_failure("U6", plant.status("c")->state != State::revoked);
 }
 
 // N1634

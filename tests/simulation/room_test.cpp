@@ -158,6 +158,19 @@ TEST_P(Coincidences, AChainIsRevokedInTimeIfNobodyCanTellWhetherItsProgramIsBack
   EXPECT_EQ(plant.status("press")->state, State::revoked);
 }
 
+// W6. The only agent that is still heard is not even a neighbour of the link's ends.
+TEST_P(Coincidences, AChainIsRevokedInTimeThoughBothEndsOfItsSuspectLinkLoseTheControllers) {
+  plant.admit(simulated_line("press", 0));
+  const std::string link = plant.plant->links()[plant.plant->ports(edge_of(0)).front().link].id;
+  for (const NodeIndex end : {edge_of(0), switch_of(0)})
+    plant.agents.inject(plant.agents.host_of(end), {.kind = agent::Fault::Kind::silence, .links = {link}});
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.status("press")->state == State::displaced; }));
+  for (const NodeIndex node : {switch_of(0), edge_of(0), switch_of(1), edge_of(1), switch_of(2)})
+    plant.breakdowns.inflict(Kind::cut_management, node);
+  plant.run(1'900 * kMillisecond);
+  EXPECT_EQ(plant.status("press")->state, State::revoked);
+}
+
 // The edit gives the gauge the time to reach another edge node. Its change stays open, since the press stands still.
 ChangeId ease_gauge_in_open_change(Script& plant, Spec gauge) {
   plant.start_model("old", edge_of(0));

@@ -127,7 +127,9 @@ TEST(TracedSeed, N1993ALossyTrunkStaysDegradedThroughAChangeOfAnotherLink) {
   layout.links[1].slot_bytes = 1'875;
   const auto change = std::get<ledger::SetPlant>(admission::change_plant(plant.record.tables(), layout));
   ASSERT_FALSE(plant.ask(controller::Write{{change}}).refusal);
-  expected_failure("N1993", !plant.world.run_until(kSecond, std::not_fn(is_degraded)));
+  EXPECT_FALSE(plant.world.run_until(6 * kSecond, std::not_fn(is_degraded)));
+  plant.breakdowns.heal();
+  EXPECT_TRUE(plant.world.run_until(10 * kSecond, std::not_fn(is_degraded)));
 }
 
 // A fallback on the last node must leave before a failure can be known.

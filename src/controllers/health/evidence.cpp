@@ -196,10 +196,12 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
       for (AttachedProgram& program : word.programs.all)
         program.since_us = std::min(program.since_us - ahead_us, sent_us);
       changed |= !say_the_same(last, word);
+      word.regained_us = last.regained_us;
       for (const LinkReport& report : last.reports) {
         const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
-        if (report.state == LinkState::silent && next == nullptr)
-          ended_silences_.emplace_back(sent_us - report.since_us);
+        if (report.state != LinkState::silent) continue;
+        if (next == nullptr) ended_silences_.emplace_back(sent_us - report.since_us);
+        if (next == nullptr || next->state != LinkState::silent) word.regained_us = sent_us;
       }
       if (word.reports.empty()) reporters_.erase(node);
       if (!word.reports.empty()) reporters_.insert(node);

@@ -29,7 +29,8 @@ struct Testimony {
   PlantTime read_at;
   std::vector<protocol::RelayedReport> relayed;  // what it has said since, by way of other agents
   Micros restarted_us =
-      -kNever;  // its agent's last process had ended by then, if this one came within that one's lease
+      -kNever;                   // its agent's last process had ended by then, if this one came within that one's lease
+  Micros regained_us = -kNever;  // when it last stopped reporting a silence
 
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }

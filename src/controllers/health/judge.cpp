@@ -386,12 +386,28 @@ class Evaluation {
     return 2 * together > plant_size_;
   }
 
-  // The controllers are no island for a node if two agents that they hear exchange keep-alives across the node's
-  // passive switch. One is not enough, since its own cable or clock may be all that is wrong, or was until a moment
-  // ago.
+  // The stretch's host is heard, and no keep-alive at all arrives there, though its pings have been answered since. So
+  // neither its cable nor its clock is why it misses the others. When a cable is back, a ping may be first to cross it.
+  [[nodiscard]] bool is_of_the_last_host(const KnownWay& stretch) const {
+    const NodeIndex host = stretch.ends[plant_.is_hosted(stretch.ends[0]) ? 1 : 0];
+    const Testimony& own = evidence_.of(host);
+    const WayWord& pings = passive_->words.of(stretch);
+    if (!is_alive(host) || !pings.passes() || own.sent() - plant_time(own.regained_us) < timers::kOverdueAfter)
+      return false;
+    return std::ranges::all_of(passive_->words.ways().on(node_part(host)), [&](const KnownWay* way) {
+      if (way->is_stretch || way->settled_uses == 0) return true;
+      const LinkReport* report = report_on(evidence_, *way, host);
+      return report != nullptr && report->state == LinkState::silent && report->loss_ppm == protocol::kAllLostPpm &&
+             pings.said - plant_time(report->since_us) >= timers::kDownAfter;
+    });
+  }
+
+  // The controllers are no island for a node if they hear that packets cross its passive switch. One agent's word on
+  // its keep-alives is not enough, since its own cable or clock may be all that is wrong, or was until a moment ago.
   [[nodiscard]] bool is_on_a_switch_that_works(NodeIndex node) const {
     const auto works = [&](const KnownWay* way) {
-      return !way->is_stretch && is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes();
+      if (way->is_stretch) return is_of_the_last_host(*way);
+      return is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes();
     };
     return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {
              return plant_.is_passive(port.to) &&

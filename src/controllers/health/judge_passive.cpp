@@ -57,6 +57,7 @@ class Inquiry {
         judge_by_its_agents(index_of_part(part), view);
     }
     blame_for_poor_ways();
+    keep_degraded_links();
     for (const auto& [part, view] : views_) {
       if (!is_link_part(part)) pass_on_to_links(index_of_part(part));
     }
@@ -390,6 +391,22 @@ class Inquiry {
         for (const PartIndex part : culprit.parts) out_.parts[part] = {level.second, now_};
       }
     }
+  }
+
+  // A way that has only just come to be watched seems sound, so it does not clear a degraded link. That stays so while
+  // a way over it is degraded for no other link's sake, and until the probes of a new plant have had time to measure.
+  void keep_degraded_links() {
+    std::vector<PartIndex> kept;
+    const auto is_unexplained = [&](const KnownWay* way) {
+      return !way->is_stretch && words_.of(*way).kind == WayWord::degraded &&
+             worst_of(way->parts) < Condition::degraded;
+    };
+    for (const auto& [part, view] : views_) {
+      if (present(part).condition == Condition::degraded && verdict(part).condition < Condition::degraded &&
+          (passive_.are_probes_new || std::ranges::any_of(words_.ways().on(part), is_unexplained)))
+        kept.push_back(part);
+    }
+    for (const PartIndex part : kept) out_.parts[part] = present(part);
   }
 
   // The links of a switch carry nothing while it is dead. They come back with it, since some may have no witness left.

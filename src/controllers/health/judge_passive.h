@@ -23,6 +23,8 @@ struct PassiveEvidence {
   std::span<const ledger::BadWay> bad_ways;  // that the ledger has
   // Agents may have yet to get the probes of a new plant, and would seem to vouch for them.
   bool is_plant_new = false;
+  // And those probes have yet to measure what their links lose.
+  bool are_probes_new = false;
 };
 
 struct PassiveVerdicts {

@@ -261,7 +261,8 @@ ledger::SetHealth Monitor::judge_parts(const Situation& at, PlantTime now) {
   ledger::SetHealth set;
   if (tables.plant->has_segments()) {
     const WayWords words(ways_in_use(tables), evidence_, now, alarm_delay_.at(now));
-    const PassiveEvidence passive{words, tables.bad_ways, at.now - plant_changed_at_ < timers::kLease};
+    const Duration plant_age = at.now - plant_changed_at_;
+    const PassiveEvidence passive{words, tables.bad_ways, plant_age < timers::kLease, plant_age < timers::kHoldFor};
     set = judge(*tables.plant, evidence_, tables.health, now, &passive);
     judge_again_at(words.next_ripe());
   } else {
