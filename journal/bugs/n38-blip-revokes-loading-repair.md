@@ -14,3 +14,6 @@ its room, and keeps no request waiting.
 **Cost and limits.** If the agent stays away past the end of the load, the chain is still revoked, though its frames may flow. No controller
 can know, and promise 6 asks for an end.
 `ARepairThatHasLoadedIsNotRevokedForAnAgentThatIsOnlyOutOfTouch` is marked as expected to fail.
+
+A script took each agent of such a repair out of touch in turn. Only the absence of the source's agent revokes the chain, since that one reports the start.
+So a controller could know after all, if the sink's agent reported its first frame as a start. That was not built.

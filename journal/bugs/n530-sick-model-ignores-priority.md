@@ -18,3 +18,6 @@ The room is kept until each of them would have been doubted by its own frames: t
 **Cost.** If there is room for only one, and the higher priority turns out to be well, the lower one has waited that long for nothing. Nothing can know that before the higher one has had a frame.
 
 **Tests.** `SickCopy` in `repair_test`.
+
+**Still open (W16).** That wait passes 2 s if the higher priority has a long period or deadline. To end it at 2 s would give the room to the lower priority again, which is this bug. Both promises cannot hold before the higher one's frames have shown anything.
+`SickCopy.ItGetsItInTwoSecondsThoughTheHigherOnesResultsTakeLong` is marked as expected to fail.

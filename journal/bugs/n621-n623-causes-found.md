@@ -10,9 +10,16 @@ The seeds that first showed these bugs now have other runs, and pass. Fresh seed
 | N623 | `--drills` 55 | Healing moved a chain aside to a fallback that was too slow, and a repair moved it back. | A place that the ledger would call unprotected is no place to yield to. | `Shuffle.N623…` |
 | N623 | `--haste` 75002326 | A fallback was copied from a grant that had been a standby too close to its twin, and inherited that mark. The ledger never counted it, so the same one was added without end. | No fallback gets the mark, and a repair adds no fallbacks that the chain holds already. | `RepairTest.AGrantThatWasOnceTooClose…` |
 
-**Still possible.** A repair that was made before the controllers' absence can lose its flag during it. I tried renewing the flags when a final verdict comes more than 1.6 s late. That kept the higher priority, in about 45 lines.
-But it takes back a repair after its own two seconds, which `ARepairDoesNotGiveWayAfterItsTwoSeconds` forbids on purpose. The two rules cannot both hold there, so I left it out.
-`AHigherPriorityGetsItsRoomThoughTheControllersStopAfterALowerOnesRepair` is marked as expected to fail.
+**A repair that was made before the controllers' absence** could lose its flag during it. A first fix was left out, since it takes a repair back more than 2 s after its failure.
+But the two seconds run only while controllers work, and the ledger already counted so for a repair that follows an absence. So flags are now renewed in the same way, on two proofs of an absence (`ledger/hit.h`):
+
+| Proof | Renews | Test in `tests/repair/order_test.cpp` |
+|---|---|---|
+| A final verdict comes more than 1.6 s late | The repairs whose own verdict is not final yet | `AHigherPriorityGetsItsRoomThoughTheControllersStop…` |
+| The log has stood still for 0.9 s while a chain had no place | Those that were flagged before | `SoItDoesIfTheyStopBetween…` |
+
+`ARepairDoesNotGiveWayAfterItsTwoSeconds` played just such an absence, and asked for the opposite. It now has controllers that work, with the same two checks.
+The cost is that a lower priority which has run on its repair all through an absence can be revoked afterwards, as it would have been without one.
 
 A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md), and a seventh is [N1624](n1624-own-fallbacks-close-the-ports.md).
 

@@ -53,5 +53,33 @@ TEST(HostedRepair, KeepsItsHostIfOnlyACordonedOneHasTheProgram) {
   EXPECT_EQ(edge_of(ledger.find("c")->grants.front()), kEdgeA);
 }
 
+// N2145
+TEST(HostedRepair, ADrainGoesOnWhenTheProgramsStartOnTheSpareHost) {
+  Tables tables = genesis(with_gpus({}, {kEdgeA, kEdgeC}), 1, true);
+  tables.programs = std::make_shared<const AttachedPrograms>();
+  Ledger ledger(std::move(tables));
+  Leader leader(ledger, 1);
+  const auto start_programs_on = [&](NodeIndex host) {
+    for (const auto& [device, role] : {std::pair(kCamera, ProgramRole::source), std::pair(kPlc, ProgramRole::sink)})
+      leader.apply(
+          {SetHealth{.programs = {{.node = device, .role = role, .name = "c", .processes = 1, .host = host}}}});
+  };
+  leader.apply({SetHealth{.programs = {{kEdgeB, ProgramRole::stage, "m", 1}}}});
+  start_programs_on(kEdgeA);
+  Spec spec = chain_spec("c");
+  spec.attached = true;
+  spec.stages[0].program = "m";
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+  obey(
+      ledger, "c", 0, [&](const Command& one) { leader.apply(one); }, [&](Micros time) { leader.pass(time); });
+  leader.apply({SetMode{{node_part(kEdgeA)}, Mode::draining}});
+  leader.mend();
+  ASSERT_EQ(ledger.find("c")->grants.size(), 1);
+  start_programs_on(kEdgeC);
+  leader.mend();
+  EXPECT_EQ(ledger.find("c")->grants.size(), 2);
+}
+
 }  // namespace
 }  // namespace hollowmere::repair

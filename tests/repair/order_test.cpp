@@ -134,7 +134,21 @@ TEST_F(Order, AHigherPriorityGetsItsRoomThoughTheControllersStopAfterALowerOnesR
   leader.pass(2 * kSecond);
   for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge(edge, Condition::failed, since_us);
   leader.mend();
-  expected_failure("N621", state("high") != State::revoked);
+  EXPECT_EQ(grants("high"), (Grants{{kEdgeC, Phase::installing}}));
+  EXPECT_EQ(state("low"), State::revoked);
+}
+
+TEST_F(Order, SoItDoesIfTheyStopBetweenTheFinalVerdictAndItsRound) {
+  run(spec_of("high", {kEdgeA, kEdgeC}, 9));
+  run(spec_of("low", {kEdgeB, kEdgeC}, 0));
+  const Micros since_us = ledger.tables().time_us;
+  judge_and_mend(kEdgeB, Condition::suspect, since_us);
+  start("low");
+  leader.pass(800 * kMillisecond);
+  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge(edge, Condition::failed, since_us);
+  leader.pass(5 * kSecond);
+  leader.mend();
+  EXPECT_EQ(grants("high"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
 TEST_F(Order, TheTighterDeadlineAlsoTakesOverARepairAtALateVerdict) {
@@ -286,6 +300,38 @@ TEST_F(Order, AGraphRunsOnWithoutTheSourceThatIsAlsoItsSink) {
   start("g");
   EXPECT_EQ(state("g"), State::running);
   EXPECT_EQ(ledger.find("g")->without, std::vector{kCamera});
+}
+
+// W26. The higher priority's repair cannot start, and its wait for that ends just as the other's verdict comes.
+TEST_F(Order, AChainGetsTheRoomOfOneThatTheSameRoundRevokes) {
+  Spec stuck = spec_of("stuck", {kEdgeB, kEdgeC}, 9);
+  stuck.source = stuck.sink = kOtherCamera;
+  run(stuck);
+  run(spec_of("low", {kEdgeA, kEdgeC}, 0));
+  judge_and_mend(kEdgeB, Condition::failed, ledger.tables().time_us);
+  leader.apply({SetHealth{{{node_part(kOtherCamera), Condition::unreachable, ledger.tables().time_us}}}});
+  leader.mend();
+  ASSERT_EQ(grants("stuck"), (Grants{{kEdgeC, Phase::installing}}));
+  for (int step = 0; step < 2; ++step) leader.pass(800 * kMillisecond);
+  judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us - 900 * kMillisecond);
+  ASSERT_EQ(state("stuck"), State::revoked);
+  EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+TEST_F(Order, InAHugeFailureAChainGetsRoomThatOpensWhileItIsPlanned) {
+  run(spec_of("out", {kEdgeA, kEdgeC}));
+  run(spec_of("brief", {kEdgeC}));
+  Leader hurried(ledger, 1, {.large_above = 0, .huge_above = 0});
+  hurried.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::failed, ledger.tables().time_us}}}});
+  hurried.pass(10 * kMillisecond);
+  ASSERT_TRUE(hurried.plan());
+  hurried.apply({Decide{.steps = {Retire{"brief"}}}});
+  obey(
+      ledger, "brief", 0, [&](const Command& one) { hurried.apply(one); }, [&](Micros time) { hurried.pass(time); });
+  hurried.pass(50 * kMillisecond);
+  ASSERT_TRUE(ledger.find("brief")->grants.empty());
+  hurried.mend();
+  expected_failure("W8", state("out") != State::revoked);
 }
 
 // More chains than a round explains at once have lost their node, and the only other one is full.

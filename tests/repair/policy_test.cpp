@@ -94,8 +94,12 @@ TEST_F(Repairs, ARepairDoesNotGiveWayToALaterFailure) {
 
 TEST_F(Repairs, ARepairDoesNotGiveWayAfterItsTwoSeconds) {
   let_low_take_the_last_place();
-  leader.pass(2 * kSecond);
-  for (const NodeIndex edge : {kEdgeB, kEdgeA}) judge_and_mend(edge, Condition::failed);
+  // The controllers work throughout, and only the verdict on the higher priority's node is late.
+  for (int step = 0; step < 4; ++step) {
+    leader.pass(kSecond / 2);
+    if (step == 1) judge_and_mend(kEdgeB, Condition::failed);
+  }
+  judge_and_mend(kEdgeA, Condition::failed);
   EXPECT_EQ(state("low"), State::running);
   EXPECT_EQ(state("high"), State::revoked);
 }

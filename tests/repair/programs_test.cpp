@@ -10,6 +10,7 @@
 
 #include "fixture.h"
 #include "repair/what_if.h"
+#include "support/known.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -306,10 +307,11 @@ TEST_F(Programs, AGraphLeavesAProgramThatFailsOnItsFramesAlone) {
 // Two chains call one copy of a model, and the lower priority is doubted first, as one with a shorter period is.
 class SickCopy : public Programs {
  protected:
-  void doubt_low_beside(std::int32_t sound_processes) {
+  void doubt_low_beside(std::int32_t sound_processes, std::int32_t high_deadline_us = 0) {
     attach(kEdgeA);
     Spec high = attached("high");
     high.priority = 9;
+    high.deadline_us = std::max(high.deadline_us, high_deadline_us);
     for (Spec spec : {high, attached("low")}) {
       spec.stages[0].wcet_us = 6'000;
       run(spec);
@@ -343,6 +345,13 @@ TEST_F(SickCopy, TheLowerPriorityGetsItIfTheHigherOneDoesWellWhereItIs) {
   leader.mend();
   EXPECT_EQ(grants("low").front().first, kEdgeB);
   EXPECT_EQ(ledger.find("high"), high);
+}
+
+TEST_F(SickCopy, ItGetsItInTwoSecondsThoughTheHigherOnesResultsTakeLong) {
+  doubt_low_beside(1, 1'500 * kMillisecond);
+  leader.now += std::chrono::seconds(2);
+  leader.mend();
+  expected_failure("N530", grants("low").front().first == kEdgeB);
 }
 
 TEST_F(SickCopy, NobodyWaitsIfThereIsRoomForBoth) {

@@ -88,12 +88,14 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
       return world_.count("excused: a late revocation beside room that opened while it was planned");
+    const bool is_late = tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair);
+    world_.require(is_huge || is_late, "{} is revoked beside free room", chain.id());
     for (const Revocation& other : revocations_) {
       if (&other != &revocation)
         std::ranges::for_each(grants_of(*other.before), std::bind_front(&planner::Planner::book, &planner));
     }
     world_.require(!has_place(), "{} is revoked beside free room", chain.id());
-    return world_.count("excused: a revocation for room that another of the same round freed (W26)");
+    return world_.count("excused: a late revocation for room that another of the same round freed (W8)");
   }
   std::vector<std::string> rivals;
   for (const ChainPtr& other : tables.sorted_chains()) {

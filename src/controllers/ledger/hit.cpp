@@ -4,14 +4,64 @@
 #include <algorithm>
 
 #include "ledger/lifecycle.h"
+#include "ledger/need.h"
 #include "ledger/roster.h"
 #include "model/timers.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+// Of the repairs that have been flagged, those that are too old for a final solve from now on, and pass the test.
+std::vector<FlagRenewal> lapsing_flags(const Tables& tables, auto test) {
+  std::vector<FlagRenewal> all;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    if (!chain) return;
+    std::vector<GrantId> repairs;
+    for (const Holding& holding : chain->grants) {
+      if (holding.is_flagged && holding.repairs && holding.phase != Phase::draining &&
+          tables.time_us > holding.repairs->began_us() + micros(timers::kLastRepair) && test(*holding.repairs))
+        repairs.push_back(holding.id);
+    }
+    if (!repairs.empty()) all.push_back({chain, std::move(repairs)});
+  });
+  return all;
+}
+
+}  // namespace
 
 bool is_flagged(const Tables& tables, const Holding& holding) {
   return holding.is_flagged && holding.repairs && holding.phase != Phase::draining &&
          tables.time_us < holding.repairs->began_us() + micros(timers::kPromise);
+}
+
+void excuse_absence(const Tables& tables, Displacement& failure) {
+  failure.delay_us = tables.time_us - micros(timers::kFailAfter) - failure.since_us;
+}
+
+std::vector<FlagRenewal> flags_without_a_verdict(const Tables& tables) {
+  return lapsing_flags(tables, [&](const Displacement& failure) {
+    const Health cause = tables.health_of(failure);
+    // The part may have come back long ago, and have fallen silent anew.
+    return is_silent(cause.condition) && cause.condition != Condition::failed &&
+           cause.since_us < failure.since_us + micros(timers::kLease);
+  });
+}
+
+std::vector<FlagRenewal> flags_at_a_standstill(const Tables& tables, Micros before_us) {
+  bool is_one_out = false;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    const auto need = !is_one_out && chain && chain->leading().displacement ? need_of(tables, *chain) : std::nullopt;
+    is_one_out |= need && need->is_waiting() && need->is_outage();
+  });
+  return lapsing_flags(tables, [&](const Displacement& failure) {
+    return is_one_out && before_us < failure.began_us() + micros(timers::kPromise);
+  });
+}
+
+Draft with_renewed_flags(const Tables& tables, const FlagRenewal& renewal) {
+  Draft draft(*renewal.chain);
+  for (const GrantId repair : renewal.repairs) excuse_absence(tables, *draft.find_grant(repair).holding->repairs);
+  return draft;
 }
 
 std::optional<Displacement> hit_by(const Tables& tables, const Holding& holding) {

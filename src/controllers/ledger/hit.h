@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "ledger/draft.h"
 
@@ -15,6 +16,20 @@ inline constexpr std::uint64_t kAnyBasis = UINT64_MAX;
 
 // A flag lapses with the two seconds in which its chain must run again.
 bool is_flagged(const Tables& tables, const Holding& holding);
+
+// A failure's two seconds run only while controllers work. After their absence it counts as having just become final,
+// so that the flags of its repairs last until all its chains have had their last try.
+void excuse_absence(const Tables& tables, Displacement& failure);
+
+struct FlagRenewal {
+  ChainPtr chain;
+  std::vector<GrantId> repairs;
+};
+// The repairs whose own verdicts are overdue.
+std::vector<FlagRenewal> flags_without_a_verdict(const Tables& tables);
+// The ledger's time has leapt from `before_us`. If a chain had no place then, these are the repairs that were flagged.
+std::vector<FlagRenewal> flags_at_a_standstill(const Tables& tables, Micros before_us);
+Draft with_renewed_flags(const Tables& tables, const FlagRenewal& renewal);
 
 // The failure that a flagged repair has escaped. Nothing if its chain has only met a false alarm.
 std::optional<Displacement> hit_by(const Tables& tables, const Holding& holding);

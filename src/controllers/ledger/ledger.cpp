@@ -11,12 +11,14 @@
 #include "ledger/candidate.h"
 #include "ledger/checks.h"
 #include "ledger/features.h"
+#include "ledger/hit.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
 #include "ledger/plant_check.h"
 #include "ledger/prefetch.h"
 #include "ledger/state_naming.h"
 #include "model/chain_diff.h"
+#include "model/timers.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -73,9 +75,15 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
 
 void Ledger::advance(Micros now, Micros wall_us) {
   stamp_.wall_us = tables_.wall_us = wall_us;
-  tables_.time_us = std::max(tables_.time_us, now);
+  const Micros before_us = std::exchange(tables_.time_us, std::max(tables_.time_us, now));
   cannot_refuse_ = true;
-  if (!is_time_resting()) take_timed_steps();
+  if (is_time_resting()) return;
+  // While a chain waits for its place, controllers that work log a verdict or a round sooner than that.
+  if (now > before_us + micros(timers::kFailAfter) && !contention_.displaced.empty()) {
+    for (const FlagRenewal& one : flags_at_a_standstill(tables_, before_us))
+      publish(one.chain, with_renewed_flags(tables_, one));
+  }
+  take_timed_steps();
 }
 
 void Ledger::drop_drained_grants(Version& version) const {

@@ -542,7 +542,9 @@ bool same_version(const Version& a, const Version& b) {
                     one.degraded, one.unheard, one.awaited_agents, one.without, one.standby_missing, one.exposed,
                     one.gap_us, one.protection_missing, one.source_missing, one.sink_missing, one.is_failing);
   };
-  return look(a) == look(b) && std::ranges::equal(a.grants, b.grants, {}, of_holding, of_holding);
+  const auto flag_of = [](const Holding& one) { return one.repairs ? one.repairs->began_us() : 0; };
+  return look(a) == look(b) && std::ranges::equal(a.grants, b.grants, {}, of_holding, of_holding) &&
+         std::ranges::equal(a.grants, b.grants, {}, flag_of, flag_of);
 }
 
 }  // namespace hollowmere::ledger

@@ -58,12 +58,10 @@ bool leaves_its_change(const Change& change, const Candidate& own, const Version
   return !version.has_run && has_lost_it_by_its_time(own);
 }
 
-// A verdict that is so late shows that no controller was working. The flag of a repair that is made now must last until
-// all chains of that failure have had their last try, or a higher priority could be revoked for its room. After the
-// final verdict a chain may have waited for a place in doubt, so only the end of its two seconds shows an absence.
-void excuse_absence(const Tables& tables, Displacement& failure, bool is_final) {
-  if (tables.time_us > failure.began_us() + (is_final ? micros(timers::kPromise) : micros(timers::kLastRepair)))
-    failure.delay_us = tables.time_us - micros(timers::kFailAfter) - failure.since_us;
+// A repair that is so late shows that no controller was working. After the final verdict a chain may have waited for a
+// place in doubt, so only the end of its two seconds shows that.
+bool follows_an_absence(const Tables& tables, const Displacement& failure, bool is_final) {
+  return tables.time_us > failure.began_us() + (is_final ? micros(timers::kPromise) : micros(timers::kLastRepair));
 }
 
 // Whether the end of an immediate change can leave that timed version as the chain's only one.
@@ -293,7 +291,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
       need.best != nullptr && (is_flagged(tables_, *need.best) || need.best->phase == Phase::installing);
   for (Holding& added : std::span(version.grants).last(item.grants.size())) {
     added.repairs = ends_outage ? need.version->displacement : inherits ? need.best->repairs : std::nullopt;
-    if (ends_outage && added.repairs) excuse_absence(tables_, *added.repairs, need.is_final());
+    if (ends_outage && added.repairs && follows_an_absence(tables_, *added.repairs, need.is_final()))
+      excuse_absence(tables_, *added.repairs);
     added.is_flagged =
         added.repairs && !added.grant->is_fallback() && (ends_outage ? can_give_way : need.best->is_flagged);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/hit.h"
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/plant_check.h"
@@ -10,6 +11,7 @@
 #include "model/hosted.h"
 #include "model/plant_change.h"
 #include "model/protection.h"
+#include "model/timers.h"
 #include "model/zones.h"
 
 namespace hollowmere::ledger {
@@ -28,6 +30,15 @@ bool awaits_its_agent(const Plant& previous, const Plant& next, NodeIndex node) 
   };
   return is_in_an_agent(next) &&
          (!is_in_an_agent(previous) || (has_own_agent(next, node) && !has_own_agent(previous, node)));
+}
+
+// Controllers that work give a final verdict long before that.
+bool has_overdue_verdict(const Tables& tables, const SetHealth& set) {
+  const auto is_overdue = [&](const auto& verdict) {
+    return verdict.condition == Condition::failed && tables.time_us > verdict.since_us + micros(timers::kLastRepair);
+  };
+  return std::ranges::any_of(set.verdicts, is_overdue) || std::ranges::any_of(set.ways, is_overdue) ||
+         std::ranges::any_of(set.programs, is_overdue);
 }
 
 }  // namespace
@@ -57,6 +68,10 @@ void Ledger::weigh_stakes(std::span<const PartIndex> parts, bool any) {
 }
 
 Outcome Ledger::run(const SetHealth& set) {
+  if (has_overdue_verdict(tables_, set)) {
+    for (const FlagRenewal& one : flags_without_a_verdict(tables_))
+      publish(one.chain, with_renewed_flags(tables_, one));
+  }
   chronicle().record_verdicts(set);
   std::vector<PartIndex> changed;
   bool changes_a_witness = false;
@@ -76,7 +91,8 @@ Outcome Ledger::run(const SetHealth& set) {
   }
   for (const AttachedProgram& program : set.programs) {
     if (!plant().has_part(node_part(program.node))) continue;
-    if (program.processes > 0 && program.role == ProgramRole::stage) count_opening();
+    // A device's program makes a place of its host, as a model does of its node.
+    if (program.processes > 0 && (program.role == ProgramRole::stage || program.host)) count_opening();
     changed.push_back(node_part(program.node));
     for (HistoryEntry& entry : story_of(tables_, program, [&] { return chains_on({changed.back()}); }))
       chronicle().record(std::move(entry));

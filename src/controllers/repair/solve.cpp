@@ -8,6 +8,7 @@
 
 #include "ledger/hit.h"
 #include "model/rivals.h"
+#include "model/timers.h"
 #include "repair/round.h"
 
 namespace hollowmere::repair {
@@ -31,6 +32,7 @@ class Round::Solve {
       if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
     }
     for (Task* task : order_) leave_to_next_round_if_in_doubt(*task);
+    if (!round_.options_.is_huge) await_room_of_the_revoked();
     return std::move(order_);
   }
 
@@ -38,6 +40,7 @@ class Round::Solve {
   // Planning so many again takes about as long as a further round.
   static constexpr int kManyCollisions = 48;
   static constexpr int kFewCollisions = 8;
+  static constexpr std::ptrdiff_t kMostRevokedInTurn = 8;
 
   [[nodiscard]] std::size_t index_of(const Task& task) const { return &task - round_.tasks_.data(); }
   [[nodiscard]] bool is_stale(const Task& task) const { return !task.is_loser && round_.stale_[index_of(task)]; }
@@ -235,6 +238,25 @@ class Round::Solve {
         !round_.options_.doubted.empty())
       task.result = Result::untried;
     has_placed_ |= task.result == Result::placed;
+  }
+
+  // A chain that is revoked may still hold room, such as that of a repair which cannot start. The others without a
+  // place see that room in the next round. If a few hold some, they are revoked one in a round, from the last on.
+  void await_room_of_the_revoked() {
+    const auto is_revoked = [](const Task* task) {
+      return (task->result == Result::no_room || task->result == Result::cut_off) && !task->only_explains() &&
+             task->need.is_last_chance() && task->need.is_outage();
+    };
+    const auto frees_room = [&](const Task* task) { return is_revoked(task) && task->need.best != nullptr; };
+    const std::ptrdiff_t holders = std::ranges::count_if(order_, frees_room);
+    if (holders == 0) return;
+    const Task* last = *std::find_if(order_.rbegin(), order_.rend(), frees_room);
+    for (Task* task : order_) {
+      if (task == last || task->result != Result::no_room || !is_revoked(task)) continue;
+      const std::optional<Displacement>& failure = task->need.version->displacement;
+      const bool has_time = failure && round_.time_us_ < failure->began_us() + micros(timers::kLastRepair);
+      if (has_time && (holders <= kMostRevokedInTurn || !frees_room(task))) task->result = Result::untried;
+    }
   }
 
   Round& round_;
