@@ -19,7 +19,8 @@ But the two seconds run only while controllers work, and the ledger already coun
 | The log has stood still for 0.9 s while a chain had no place | Those that were flagged before | `SoItDoesIfTheyStopBetween…` |
 
 `ARepairDoesNotGiveWayAfterItsTwoSeconds` played just such an absence, and asked for the opposite. It now has controllers that work, with the same two checks.
-The cost is that a lower priority which has run on its repair all through an absence can be revoked afterwards, as it would have been without one.
+The first form renewed flags in the order of a table, which differs between controllers, and two seeds showed that. Reading then found an older mistake. The leader counted a starting chain's stake from its status before the last, and a ledger that was loaded from a snapshot from the last.
+The cost of the renewal is that a lower priority which has run on its repair all through an absence can be revoked afterwards, as it would have been without one.
 
 A sixth cause, of repairs without end, is [N1280](n1280-n1287-rare-seeds.md), and a seventh is [N1624](n1624-own-fallbacks-close-the-ports.md).
 

@@ -24,3 +24,4 @@ It may have been replaced by one that ignores pings. So one that answers only kn
 **Cost.** After a loss of power, the chains of a device that starts more than 2 s after its hosts' agents are revoked, unless they have `readmit`. They used to say `running` meanwhile.
 
 **Still open (U14).** Nothing tells the death of a device that has never answered pings, or whose link states no `address`. Nor does an agent without a `--data-dir` remember any.
+`tests/known/test_open_hosted_devices.py` is marked as expected to fail.

@@ -24,6 +24,8 @@ std::vector<FlagRenewal> lapsing_flags(const Tables& tables, auto test) {
     }
     if (!repairs.empty()) all.push_back({chain, std::move(repairs)});
   });
+  // The order of the table differs between controllers, and that of the revisions must not.
+  std::ranges::sort(all, {}, [](const FlagRenewal& one) { return one.chain->revision; });
   return all;
 }
 

@@ -396,6 +396,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
 // Gives the status its revision. Every freeing of a grant comes through here.
 ChainPtr Ledger::store_status(const ChainPtr& before, Chain after, Telling telling) {
   after.is_successor &= (after.state != State::running || untested_of(after) != 0) && after.state != State::retired;
+  after.changed_us = tables_.time_us;  // a stake may count from it
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;
@@ -407,7 +408,6 @@ ChainPtr Ledger::store_status(const ChainPtr& before, Chain after, Telling telli
   if (std::ranges::count(after.grants, Phase::draining, &Holding::phase) > 0 || first_expiry(after) != kNever)
     ++tables_.openings;
   after.revision = ++tables_.revision;
-  after.changed_us = tables_.time_us;
   note_freed_room(tables_, before.get(), after);
   chronicle().record_revision(before.get(), after, telling);
   if (before && has_ended_its_duty(*before, after))
