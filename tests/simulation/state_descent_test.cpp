@@ -103,6 +103,23 @@ TEST_P(Descent, AStateGoesOnThroughARestoreAndLaterFailuresIfItsKeeperRuns) {
   expect_it_goes_on();
 }
 
+// Its instances are booked far more often than its frames come.
+TEST_P(Descent, N2090SoDoesThatOfAChainWithAVeryLowFrameRate) {
+  const Timing& timing = plant.plant->timing();
+  spec.rate = Rate::best(200, timing.slots(), timing.slot_us);
+  spec.period_us = spec.rate.period() * timing.slot_us;
+  start(spec);
+  const std::string backup = back_up();
+  const std::size_t results = heard().size();
+  for (int steps = 0; heard().size() == results; plant.run(100 * kMillisecond)) ASSERT_LT(++steps, 100);
+  plant.run(2 * kSecond);
+  lose_controllers();
+  restore_only(backup);
+  plant.run(9 * kSecond);
+  EXPECT_GT(heard().size(), results + 1);
+  EXPECT_EQ(beginnings(), 1);
+}
+
 TEST_P(Descent, N1042AMachineThatIsSwappedBackAtOnceGoesOnWithTheSparesState) {
   start(spec);
   for (int swaps = 0; swaps < 3; ++swaps) {
@@ -276,6 +293,26 @@ TEST_P(Descent, N1560ANodeWitnessesAStateWhileTheCameraIsOff) {
   cut_power();
   plant.set_program("strip", camera_of(0), {1});
   boot_after(3 * kSecond);
+  expect_it_goes_on();
+}
+
+TEST_P(Descent, N2088SoDoesOneOnWhichTheChainIsReadmittedMeanwhile) {
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  plant.set_program("strip", camera_of(0), {0});
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("strip")->state, State::revoked);
+  plant.breakdowns.heal();
+  plant.set_program("strip", camera_of(0), {0});
+  plant.run(5 * kSecond);
+  ASSERT_TRUE(plant.status("strip")->source_missing);
+  EXPECT_EQ(plant.status("strip")->state, State::admitted);
+  cut_power();
+  boot_after(kMillisecond);
+  plant.set_program("strip", camera_of(0), {1});
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("strip")->state, State::running);
   expect_it_goes_on();
 }
 

@@ -166,6 +166,31 @@ TEST_P(TimedStates, N2086ATimedSpecFindsNoOldStateAtAFormerSink) {
   EXPECT_EQ(beginnings(), 3);
 }
 
+TEST_P(TimedStates, N2089ARenamedStageIsNotTakenForTheTimedSpecsStageOfThatName) {
+  const auto with_trackers = [&](const std::vector<std::string>& names) {
+    Spec graph = spec;
+    graph.stages.clear();
+    Stage fuse = spec.stages[0];
+    for (const std::string& name : names) {
+      fuse.from.push_back(made_by(graph.stages.size()));
+      Stage& tracker = graph.stages.emplace_back(spec.stages[1]);
+      tracker.name = name;
+      tracker.from = {sent_by(spec.source)};
+    }
+    graph.stages.push_back(fuse);
+    return graph;
+  };
+  start(with_trackers({"x"}));
+  const Instant at = set_for_later(with_trackers({"x", "y"}), 3'600 * kSecond);
+  const RefusalPtr refusal = plant.put(with_trackers({"y"})).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->reason, Reason::change_open);
+  plant.cancel(at);
+  plant.run(2 * kSecond);
+  expect_commit(plant.put(with_trackers({"y"})));
+  EXPECT_EQ(beginnings(), 1);
+}
+
 TEST_P(TimedStates, N2084TheWayBackToAnEarlierPhaseLosesNoFrame) {
   spec.release_us = 0;
   start(spec);

@@ -147,7 +147,8 @@ void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
       outlet.keeper.emplace(sink, host_.shelf_for(program), service_, questions_);
       // The sink has had no states while this agent has served it, and it still does. So it is their first keeper,
       // however late it hears of them.
-      if (outlet.last_tag != 0 && now.plant < outlet.last_result.deadline_us + flow.period_us + micros(timers::kMaxLag))
+      if (outlet.last_tag != 0 &&
+          now.plant < outlet.last_result.deadline_us + Cycles(flow).length_us() + micros(timers::kMaxLag))
         known_us = std::min(changed_us, keeps_since_us(flow.holding.state_witnesses, sink));
     }
     if (outlet.keeper) outlet.keeper->note_grant(flow.holding, known_us, now);
@@ -249,7 +250,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // A copy whose turns began with other states must not take the place of one that can be told.
   StageStates states = take_states(flow, message);
   Keeper* keeper = found != outlets_.end() && found->second.keeper ? &*found->second.keeper : nullptr;
-  if (keeper != nullptr) keeper->note_arrival(frame.deadline_us + flow.period_us);
+  if (keeper != nullptr) keeper->note_arrival(frame.deadline_us + Cycles(flow).length_us());
   if (keeper != nullptr && !keeper->continues(flow.holding, states) && !keeper->repeats(states))
     message.drop(Fate::lost);
   if (!message.is_alive()) DropNotes(report_, fabric_.timing()).note_arrived(flow, message, now.plant, now);

@@ -13,13 +13,18 @@
 #include "ledger/state_naming.h"
 #include "ledger/state_rules.h"
 #include "ledger/stints.h"
+#include "model/state.h"
 
 namespace hollowmere::ledger {
 namespace {
 
 // An attached chain begins at a named instant too, so that its sinks know from when to expect frames.
-void name_first_instant(const Tables& tables, Version& version) {
-  if (!version.is_held || version.over() || version.source_missing || !Roster(tables, version).complete()) return;
+// One that has states does not wait for its source's program, since only a grant that runs shows them to a witness.
+void name_first_instant(const Tables& tables, const Draft& chain, Version& version) {
+  if (!version.is_held || version.over()) return;
+  const bool has_states = chain.served_grant != 0 && !version.is_candidate && has_state(*version.spec) &&
+                          tables.feature_version >= kStateRecordsVersion;
+  if ((version.source_missing && !has_states) || !Roster(tables, version).complete()) return;
   version.is_held = false;
   version.from_us = next_instant(tables, *version.spec, *version.spec);
   for (const Holding& old : version.grants) {
@@ -159,8 +164,9 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
     note_unanswered_ends(tables, *version);
     settle(tables, *version, has_confirmed(tables, chain, *version->spec));
   }
-  name_first_instant(tables, chain.committed);
-  if (Version* leading = chain.with_frames()) name_first_instant(tables, *leading);  // if it is readmitted on trial
+  name_first_instant(tables, chain, chain.committed);
+  if (Version* leading = chain.with_frames())
+    name_first_instant(tables, chain, *leading);  // if it is readmitted on trial
   give_orders(tables, before, chain);
   give_stints(tables, before, chain);
   settle_duty(tables, chain);

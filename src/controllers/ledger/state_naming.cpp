@@ -100,6 +100,12 @@ std::vector<std::optional<std::size_t>> preceding_stages(const Spec& old, const 
   return preceding;
 }
 
+// As the ledger would name them if the spec were put now.
+StateNames names_for(const Chain& chain, std::span<const StateNames> present, const Spec& spec) {
+  const StateNames* known = find_names(present, states_of(spec));
+  return known != nullptr ? *known : name_states(states_of(spec), present, chain.state_names, 0);
+}
+
 std::optional<std::size_t> predecessor_by_position(const Spec& old, const Spec& spec, std::size_t stage) {
   for (const std::size_t index : stages_with_state(old)) {
     if (identity_by_position(old, index) == identity_by_position(spec, stage)) return index;
@@ -165,12 +171,25 @@ std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& ot
   const std::vector<StateNames> present = present_names(chain);
   const StateNames* others = find_names(present, states_of(other));
   if (others == nullptr) return std::nullopt;
-  const StateNames* known = find_names(present, states_of(spec));
-  const StateNames own = known != nullptr ? *known : name_states(states_of(spec), present, chain.state_names, 0);
+  const StateNames own = names_for(chain, present, spec);
   const std::vector<const NamedState*> matches = predecessors_of(own, {others, 1});
   for (std::size_t index = 0; index < matches.size(); ++index) {
     const auto same = std::ranges::find(others->states, own.states[index].identity, &NamedState::identity);
     if (same != others->states.end() && &*same != matches[index]) return stages_with_state(spec)[index];
+  }
+  return std::nullopt;
+}
+
+std::optional<std::size_t> stage_diverted_from_its_state(const Chain& chain, const Spec& spec) {
+  const std::vector<StateNames> present = present_names(chain);
+  const StateNames* committed = find_names(present, states_of(*chain.committed().spec));
+  if (committed == nullptr || chain.committed().state == State::retired) return std::nullopt;
+  const StateNames own = names_for(chain, present, spec);
+  const std::vector<const NamedState*> matches = predecessors_of(own, {committed, 1});
+  for (std::size_t index = 0; index < matches.size(); ++index) {
+    const NamedState* match = matches[index];
+    if (match != nullptr && match->sink == own.states[index].sink && match->identity != own.states[index].identity)
+      return stages_with_state(spec)[index];
   }
   return std::nullopt;
 }

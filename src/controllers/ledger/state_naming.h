@@ -28,4 +28,8 @@ std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Sp
 // of the chain's specs, whose states have their identities for good.
 std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& other, const Spec& spec);
 
+// A stage of the new spec that continues one of the committed spec, but would get the state of a closer match in
+// another of the chain's specs.
+std::optional<std::size_t> stage_diverted_from_its_state(const Chain& chain, const Spec& spec);
+
 }  // namespace hollowmere::ledger

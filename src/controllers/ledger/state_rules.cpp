@@ -261,6 +261,12 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
     }
   }
   if (put->interrupt) return nullptr;
+  if (const auto stage = chain->timed && !is_timed ? stage_diverted_from_its_state(*chain, *put->spec) : std::nullopt) {
+    return refusal_for(Reason::change_open, *stage,
+                       fmt::format("would begin anew, since it is more like another stage of the spec of change {}; "
+                                   "end that change first, or allow that with interrupt",
+                                   chain->next().change));
+  }
   const Tables& tables = ledger.tables();
   const Version& old = chain->committed();
   if (RefusalPtr harm = is_worth_keeping(old) ? harm_of_switch(tables, old, *put->spec) : nullptr) return harm;
