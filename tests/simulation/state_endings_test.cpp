@@ -191,6 +191,21 @@ TEST_P(TimedStates, N2089ARenamedStageIsNotTakenForTheTimedSpecsStageOfThatName)
   EXPECT_EQ(beginnings(), 1);
 }
 
+TEST_P(TimedStates, N2091ASmallerLimitNeedsInterruptThoughItsChainIsRevokedForNow) {
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("strip")->state, State::revoked);
+  spec.stages[1].on = {edge_of(2)};
+  Spec smaller = spec;
+  smaller.stages[1].state_bytes /= 2;
+  const RefusalPtr refusal = plant.changeover({plant.step(smaller)}, plant.instant_in(3'600 * kSecond)).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->reason, Reason::needs_interrupt);
+  set_for_later(spec, 3'600 * kSecond);
+}
+
 TEST_P(TimedStates, N2084TheWayBackToAnEarlierPhaseLosesNoFrame) {
   spec.release_us = 0;
   start(spec);

@@ -19,6 +19,7 @@ namespace {
 
 // How much sooner the new spec's first frame needs the state than the old one's last result is sure to have brought it.
 Micros overtaking_us(const Version& old, const Sink& old_keeper, const Spec& spec) {
+  if (old.grants.empty()) return 0;
   const Grant& grant = *old.grants.front().grant;
   const bool keeps_phase = grant.period_us == spec.period_us && grant.rate == spec.rate;
   const Micros needed_us =
@@ -140,11 +141,13 @@ bool gives_up_a_state(const Spec& old, const Spec& spec, std::size_t stage) {
          count(spec, false) > count(old, false);
 }
 
+bool has_place(const Version& version) { return !version.over() && !version.grants.empty(); }
+
 // `when` is added to the reason.
 RefusalPtr harm_of_switch(const Tables& tables, const Version& old, const Spec& spec, std::string_view when = "") {
   // A refusal is stored, and an older controller cannot name the newer reason.
   const Reason reason = tables.feature_version < kStateRecordsVersion ? Reason::impossible : Reason::needs_interrupt;
-  if (!old.spec->attached || !spec.attached || old.over() || old.grants.empty()) return nullptr;
+  if (!old.spec->attached || !spec.attached || old.state == State::retired) return nullptr;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
     if (gives_up_a_state(*old.spec, spec, stage))
       return refusal_for(
@@ -269,10 +272,15 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
   }
   const Tables& tables = ledger.tables();
   const Version& old = chain->committed();
-  if (RefusalPtr harm = is_worth_keeping(old) ? harm_of_switch(tables, old, *put->spec) : nullptr) return harm;
+  // A revoked chain's states live on, and it may run again by that time.
+  const bool has_states = (is_timed && old.state == State::revoked && chain->served_grant != 0) ||
+                          (is_worth_keeping(old) && has_place(old));
+  if (RefusalPtr harm = has_states ? harm_of_switch(tables, old, *put->spec) : nullptr) return harm;
   if (is_timed) {
     const Candidate* open = chain->immediate();
-    return open != nullptr && open->version ? harm_of_switch(tables, *open->version, *put->spec) : nullptr;
+    return open != nullptr && open->version && has_place(*open->version)
+               ? harm_of_switch(tables, *open->version, *put->spec)
+               : nullptr;
   }
   const bool is_new = *put->spec != *old.spec && *put->spec != *chain->spec;
   if (const ChangePtr timed = is_new && !old.over() ? ledger.change_that_keeps(*chain) : nullptr) {
