@@ -4,6 +4,7 @@
 
 #include "fixture.h"
 #include "ledger/ways_around.h"
+#include "model/hosted.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -29,6 +30,41 @@ TEST(HostedProtection, ASecondServerIsAWayAroundTheFirst) {
                                            [](const Chain& /*chain*/, const Holding& /*standby*/) { return true; });
   ASSERT_EQ(changes.size(), 1);
   EXPECT_THAT(changes.front().parts, ::testing::ElementsAre(node_part(kEdgeA)));
+}
+
+TEST(HostedRepair, N2189AChainFollowsItsPlcsProgramThoughItCannotBeProtectedThere) {
+  Layout layout = with_gpus({}, {kEdgeA, kEdgeC})->layout();
+  const auto spare = static_cast<NodeIndex>(layout.nodes.size());
+  layout.nodes.push_back({"spare", NodeKind::edge, "", 1});
+  layout.links.push_back({"to-spare", spare, kSwitch, 1'000, 1, 125'000});
+  Tables tables = genesis(std::make_shared<const Plant>(std::move(layout)), 1, true);
+  tables.programs = std::make_shared<const AttachedPrograms>();
+  Ledger ledger(std::move(tables));
+  Leader leader(ledger, 1);
+  AttachedProgram sink{.node = kPlc, .role = ProgramRole::sink, .name = "c", .processes = 1, .host = kEdgeA};
+  const AttachedProgram source{
+      .node = kCamera, .role = ProgramRole::source, .name = "c", .processes = 1, .host = kEdgeA};
+  leader.apply({SetHealth{
+      .programs = {{spare, ProgramRole::stage, "m", 1}, {kEdgeB, ProgramRole::stage, "m", 1}, source, sink}}});
+  Spec spec = chain_spec("c");
+  spec.attached = true;
+  spec.protection = Protection::edge;
+  spec.stages[0].program = "m";
+  const auto grants = std::get<job_pool::Grants>(job_pool::planner_for(ledger.tables()).plan(spec));
+  leader.apply({Decide{.steps = {Put{.spec = share(spec), .grants = grants}}, .plant_version = 1}});
+  leader.apply({SetMode{{node_part(spare)}, Mode::cordoned}});
+  const auto leads_to = [&](NodeIndex host) {
+    return std::ranges::any_of(ledger.find("c")->grants, [&](const Holding& holding) {
+      return !holding.grant->is_fallback() && sink_host(ledger.plant(), *holding.grant, kPlc) == host;
+    });
+  };
+  ASSERT_TRUE(leads_to(kEdgeA));
+  AttachedProgram gone = sink;
+  gone.processes = 0;
+  sink.host = kEdgeC;
+  leader.apply({SetHealth{.programs = {sink, gone}}});
+  leader.mend();
+  EXPECT_TRUE(leads_to(kEdgeC));
 }
 
 // N1781

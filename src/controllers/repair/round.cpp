@@ -9,6 +9,7 @@
 #include "analysis/service.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/hit.h"
+#include "ledger/programs.h"
 #include "model/protection.h"
 #include "model/segment.h"
 #include "model/timers.h"
@@ -134,6 +135,15 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
   if (need.kind == Need::escape && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec)) {
     options.alone = true;
     return plan_escape(tables, planner, need, options);
+  }
+  // Nor does it help a chain that gets no results, since its program is only on another of the device's hosts.
+  const auto is_elsewhere = [&](ProgramRole end) {
+    return ledger::is_on_wrong_host(tables, *need.best, end) && ledger::lacks_programs(tables, *need.version, end);
+  };
+  if (need.kind == Need::retreat && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
+      (is_elsewhere(ProgramRole::source) || is_elsewhere(ProgramRole::sink))) {
+    options.alone = true;
+    return planner.plan(spec, options);
   }
   if (const std::optional<Need> other = need_while_stuck(tables, need);
       other && !explain && std::holds_alternative<Refusal>(plan)) {
