@@ -257,6 +257,12 @@ class HostedCamera(Planned):
         self.assertEqual(self.plan_example(deadline_us=60_000)["chains"], 1)
         self.assertEqual(self.plan_example(deadline_us=45_000)["refused_by_reason"], {"impossible": 1})
 
+    def test_n1579_a_real_picture_has_time_for_a_pause_after_its_leader_and_before_its_trailer(self):
+        packets = 8
+        self.plan_example(bytes=packets * 1500, attached=True)
+        [(_, slots, rate)] = self.ledger["chains"][0]["grants"][0]["hops"][0]["runs"]
+        self.assertGreaterEqual(slots * rate, (packets + 1) * 1542)
+
     def test_it_sends_once_for_a_standby_and_without_the_agents_headers(self):
         # Two copies would not fit its cable.
         self.plan_example(bytes=7_000_000, deadline_us=300_000, standby=True, attached=True)

@@ -58,6 +58,26 @@ TEST_F(CameraPace, StaysThroughRepairsToAnotherHostAndBack) {
   EXPECT_EQ(pace_of(repair_on(near, second)), pace_of(first));
 }
 
+// Release 0.5.0 gave a real camera only the time that a simulated one gets.
+TEST_F(CameraPace, N1579StaysThoughItsGrantHadNoTimeForALeaderAndATrailer) {
+  build(100);
+  spec.bytes = 6'000;
+  spec.attached = false;
+  const GrantPtr first = place_on(near);
+  desk->release(*first);
+  Grant old = *first;
+  old.payloads = {{sent_by(camera), spec.bytes}};
+  spec.attached = true;
+  EXPECT_EQ(pace_of(place_on(near, {.replaces = std::make_shared<const Grant>(old)})), pace_of(first));
+}
+
+TEST_F(CameraPace, N1579AndARepairKeepsThatTime) {
+  build(100);
+  spec.bytes = 6'000;
+  const GrantPtr second = repair_on(far, place_on(near));
+  EXPECT_GE(pace_of(second) * segment_at(second->hops, 0).run().count, 5 * 1'542);
+}
+
 TEST_F(CameraPace, StaysThroughADrainAndALaterDeadline) {
   build(100);
   const GrantPtr first = place_on(near);

@@ -13,17 +13,18 @@ std::vector<CameraPace> paces_to_keep(const Plant& plant, const Spec& spec, std:
   if (!spec.attached) return paces;
   for (const Source& source : sources_of(spec)) {
     if (!plant.is_hosted(source.node)) continue;
-    std::int64_t rate = 0;
+    CameraPace pace{source.node};
     for (const GrantPtr& grant : earlier) {
       if (!grant || grant->period_us != spec.period_us || grant->rate != spec.rate) continue;
       const Walk hops = walk(plant, *grant);
       for (const Segment& segment : segments_of(grant->hops)) {
         const Payload same{hops[segment.first].message, source.bytes};
-        if (segment.sender(plant) == source.node && std::ranges::count(grant->payloads, same) > 0)
-          rate = std::max<std::int64_t>(rate, segment.run().amount);
+        if (segment.sender(plant) == source.node && std::ranges::count(grant->payloads, same) > 0 &&
+            segment.run().amount > pace.rate)
+          std::tie(pace.rate, pace.slots) = std::tie(segment.run().amount, segment.run().count);
       }
     }
-    if (rate > 0) paces.push_back({source.node, rate});
+    if (pace.rate > 0) paces.push_back(pace);
   }
   return paces;
 }

@@ -15,6 +15,7 @@ struct CameraPace {
   NodeIndex camera = 0;
   std::int64_t rate = 0;  // bytes in a slot
   bool may_rise = false;
+  std::int32_t slots = 0;  // of the run that had that rate
 };
 
 // The paces of the spec's real hosted cameras in the chain's earlier grants, of which any may be null. A camera whose

@@ -55,14 +55,19 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
   while (plant_.is_passive(plant_.to(route[last].resource))) ++last;
   const NodeIndex sender = plant_.from(route[first].resource);
   const std::int64_t payload = layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
-  Draft draft{first, last + 1,
-              PacedMessage(paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached),
-                           full_frame(plant_)),
-              room_.first_draw(sender, layer)};
+  const std::int64_t bytes = paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached);
+  Draft draft{first, last + 1, PacedMessage(bytes, full_frame(plant_)), room_.first_draw(sender, layer)};
   draft.draw.frame_bytes = draft.message.largest_frame();
   if (plant_.is_hosted(plant_.to(route[last].resource))) draft.draw.keep_alives = 0;
   draft.spare = topology_.transits()[topology_.transit_after(route[first].resource)].guard(allowed_risk(*spec_));
   draft.least_sending = draft.spare == 0 ? 1 : 0;
+  // A GigE Vision camera also pauses after a picture's leader, and before its trailer. One that keeps the pace of a
+  // grant without time for that must not be refused a repair for it.
+  if (spec_->attached && plant_.is_hosted(sender) && bytes > full_frame(plant_)) {
+    const PacedMessage picture(bytes + 2 * full_frame(plant_), full_frame(plant_));
+    const auto kept = std::ranges::find(paces_, sender, &CameraPace::camera);
+    if (kept == paces_.end() || picture.slots_to_send(kept->rate) + draft.spare <= kept->slots) draft.message = picture;
+  }
   if (plant_.is_hosted(sender) && filter.twin != nullptr) {
     for (const Segment& segment : segments_of(filter.twin->hops)) {
       if (segment.sender(plant_) == sender && segment.hops.size() == draft.end - first) repeated_ = segment;
