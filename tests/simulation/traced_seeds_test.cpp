@@ -168,7 +168,7 @@ TEST_P(TracedSeeds, N1995ACommitBeforeTheCameraHasHeardCountsNoDeliveredCycleAsL
   plant.breakdowns.heal();
   plant.run(2 * kSecond);
   ASSERT_EQ(plant.status("press")->state, State::running);
-  expected_failure("N1995", missed("press") == 0);
+  EXPECT_EQ(missed("press"), 0);
 }
 
 // No clock drifts, but each answer to a neighbour's lead comes late and overshoots.

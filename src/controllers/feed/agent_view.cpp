@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "feed/ways_view.h"
+#include "ledger/duty.h"
 #include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosted.h"
@@ -243,6 +244,8 @@ bool has_news_of_states(const Chain& before, const Holding& was, const Chain& af
 
 protocol::AskConfirm ask_confirm_for(const Chain& chain) {
   const Candidate* candidate = chain.immediate();
+  if (candidate == nullptr && ledger::has_former_duty(chain, chain.committed()))
+    return {chain.id(), chain.order, chain.committed().generation};
   return {chain.id(), chain.order, candidate != nullptr && candidate->version ? candidate->version->generation : 0};
 }
 

@@ -148,6 +148,18 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
 
+// The immediate candidate has other sinks, and its sources have yet to say where they switch.
+bool may_serve_former_sinks(const Tables& tables, const Draft& chain) {
+  const Candidate& candidate = *chain.immediate;
+  if (tables.feature_version < kChangesKeepEvidence || !candidate.version || candidate.at || candidate.overlaps ||
+      candidate.from_us == 0 || has_confirmed(tables, chain))
+    return false;
+  const Spec& old = *chain.committed.spec;
+  const Spec& next = *candidate.version->spec;
+  return old.attached == next.attached &&
+         !std::ranges::equal(sinks_of(old), sinks_of(next), {}, &Sink::node, &Sink::node);
+}
+
 void end_candidate(const Tables& tables, Version& version, Micros back_us) {
   // A source that hears late goes on until it can switch, so the grants outlast the instant.
   drain_all(version, back_us != 0 ? back_us + micros(timers::kMaxLag) : tables.time_us);
@@ -377,7 +389,11 @@ std::optional<Event> setback_of(const Tables& tables, const Draft& chain) {
 }
 
 void commit(const Tables& tables, Draft& chain) {
-  if (switches(*chain.immediate) && !chain.immediate->has_switched) pass_frames(tables, chain);
+  if (switches(*chain.immediate) && !chain.immediate->has_switched) {
+    const std::optional<Duty> former = may_serve_former_sinks(tables, chain) ? chain.duty : std::nullopt;
+    pass_frames(tables, chain);
+    if (former) chain.duty = former;
+  }
   Candidate candidate = *std::exchange(chain.immediate, std::nullopt);
   if (switches(candidate)) drain_all(chain.committed, candidate.switched_us);
   if (candidate.kind == Candidate::retire) {

@@ -146,6 +146,8 @@ Draft::Held Draft::find_grant(GrantId grant) {
 
 void settle(const Tables& tables, const Chain* before, Draft& chain) {
   note_statefulness(tables, chain);
+  if (has_former_duty(chain, chain.committed) && (has_confirmed(tables, chain) || chain.immediate || chain.timed))
+    pass_former_duty(*tables.plant, chain, chain.committed);
   if (before != nullptr && before->committed().generation != chain.committed.generation)
     renew_timed_checklists(tables, chain);
   align_timed_change(tables, chain);
@@ -170,7 +172,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   give_orders(tables, before, chain);
   give_stints(tables, before, chain);
   settle_duty(tables, chain);
-  follow_stints(before, chain, chain.with_frames());
+  if (!has_former_duty(chain, chain.committed)) follow_stints(before, chain, chain.with_frames());
   note_witnesses(tables, chain);
   note_sinks_without_copy(tables, before, chain);
   note_state_names(tables, before, chain);

@@ -114,6 +114,17 @@ void end_duty(ChainRecord& chain, Micros until_us) {
   chain.duty.reset();
 }
 
+bool has_former_duty(const ChainRecord& chain, const Version& committed) {
+  return chain.duty && chain.duty->generation < committed.generation && committed.has_frames && !committed.over();
+}
+
+void pass_former_duty(const Plant& plant, ChainRecord& chain, const Version& committed, Micros switched_us) {
+  const Micros at_us = std::max(committed.from_us, switched_us);
+  const Cycles cycles(*chain.duty);
+  end_duty(chain, cycles.first_release(cycles.phase_of(chain.duty->from_us), at_us));
+  begin_duty(plant, chain, committed, at_us);
+}
+
 // During a migration its grants may have several phases.
 Micros first_withheld(const Version& version, Micros at_us) {
   Micros first_us = kNever;

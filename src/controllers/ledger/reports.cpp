@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/candidate.h"
+#include "ledger/duty.h"
 #include "ledger/ledger.h"
 #include "ledger/roster.h"
 
@@ -52,6 +53,8 @@ Outcome Ledger::run(const Confirm& confirm) {
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
   if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched)
     chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
+  if (confirm.switched_us != 0 && !chain.immediate && has_former_duty(chain, chain.committed))
+    pass_former_duty(*tables_.plant, chain, chain.committed, confirm.switched_us);
   if (chain.interlude && chain.interlude->until_us == confirm.unbroken_until_us &&
       tables_.feature_version >= kChangesKeepEvidence)
     chain.interlude->is_unbroken = true;
