@@ -1,7 +1,9 @@
-# N2055, open: after the retire of a chain that has only failed, its sink hears of frames that never were
+# N2055: after the retire of a chain that had only failed, its sink heard of frames that never were
 
 **Found by** an independent tester, which is a model. The PLC heard four `lost` and three `no_grant` for cycles without a turn.
 
-**Cause,** from reading. Such a chain has no duty, so nothing ends its forecast before its grant goes. A sink's agent cannot tell that grant's drain from the one before a repair, during which it must go on telling. Nothing has been tried.
+**Cause.** Such a chain has no duty, so nothing ended its forecast before its grant went. A sink's agent cannot tell that grant's drain from the one before a repair, during which it must go on telling.
 
-**Test.** `OpenWords.N2055*` is expected to fail.
+**Fix.** The sinks of an attached chain are told of its end whether or not it has a duty. An agent of 0.5.0 finds no duty that is meant, and ignores that.
+
+**Test.** `OpenWords.N2055*` was marked before.

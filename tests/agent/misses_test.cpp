@@ -4,6 +4,7 @@
 
 #include "dataplane/drops.h"
 #include "delivery/reasons.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -191,6 +192,17 @@ TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
   const std::vector<Miss> later = misses_in(works.rig, testimony);
   ASSERT_THAT(later, SizeIs(2));
   EXPECT_EQ(later[1].drop->mishap, Mishap::overloaded) << "the link is not to blame for the host's overflow";
+  EXPECT_EQ(std::pair(later[0].fate, later[1].fate), std::pair(Fate::lost, Fate::host_lag));
+}
+
+// The kernel says only how many packets it has dropped, so nothing shows that the frame was among them.
+TEST_F(RealMisses, AFrameThatAnOverloadedHostDropsWholeCountsAsItsLag) {
+  delay_victim(kEdge1, {});
+  rig.run(victim_us + 2 * kMs - rig.plant_time());
+  carriers.core_at(kEdge1).on_overflow(rig.now());
+  const std::vector<Miss> all = listed();
+  ASSERT_THAT(all, SizeIs(1));
+  expected_failure("N1046", all[0].fate == Fate::host_lag);
 }
 
 TEST(SimulatedMisses, EachCountedMissIsListedWithALinkThatWasLateAlsoAfterTheChainHasEnded) {

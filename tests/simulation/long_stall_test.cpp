@@ -4,6 +4,7 @@
 
 #include "admission/plant_change.h"
 #include "simulation/script.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -117,6 +118,38 @@ TEST(LongStall, N1903WithoutControllersTheNeighboursTellAJumpFromAStall) {
     plant.run(8 * kSecond);
     expect_no_instance_twice(plant);
   }
+}
+
+// As when all agents are on the one machine whose clock jumps.
+TEST(LongStall, N1903NorDoesAJumpThatNoNeighbourShows) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  plant.admit(plant.line("c", "m"));
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  plant.run(kSecond);
+  plant.breakdowns.inflict(Breakdowns::Kind::deaf, plc_of(0));
+  plant.agents.host_of(plc_of(0)).process.step_clock(4 * kSecond);
+  plant.run(kSecond);
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.start(member);
+  plant.run(200 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.run(kSecond);
+  const auto& heard = plant.agents.programs.log_of("c").heard;
+  ASSERT_GT(heard.size(), 100U);
+  expected_failure(
+      "N1903", std::ranges::adjacent_find(heard, std::greater_equal(), &Programs::Frame::instance_us) == heard.end());
+}
+
+TEST(LongStall, N1903AShortJumpCostsNoFrame) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  plant.admit(plant.line("c", "m"));
+  plant.agents.host_of(plc_of(0)).process.step_clock(150 * kMillisecond);
+  plant.run(2 * kSecond);
+  const auto& heard = plant.agents.programs.log_of("c").heard;
+  ASSERT_EQ(heard.back().cause, attachment::Cause::none);
+  const Micros periods = (heard.back().instance_us - heard.front().instance_us) / heard.back().period_us + 1;
+  expected_failure("N1903", std::ranges::count(heard, attachment::Cause::none, &Programs::Frame::cause) == periods);
 }
 
 }  // namespace

@@ -64,9 +64,9 @@ TEST(OpenWords, N2055ARetiredChainThatHasOnlyFailedTellsOfNoLossWithoutAFrame) {
   plant.run(2 * kSecond);
   const Programs::Log& log = plant.agents.programs.log_of("c");
   ASSERT_FALSE(log.sent.empty());
-  expected_failure("N2055", std::ranges::none_of(log.heard, [&](const Programs::Frame& word) {
-                     return word.cause == Cause::lost && word.instance_us > log.sent.back().instance_us;
-                   }));
+  EXPECT_TRUE(std::ranges::none_of(log.heard, [&](const Programs::Frame& word) {
+    return word.cause == Cause::lost && word.instance_us > log.sent.back().instance_us;
+  }));
 }
 
 TEST(OpenWords, N1353AChainThatIsRetiredBeforeItsFirstFrameTellsOfNone) {
@@ -78,7 +78,7 @@ TEST(OpenWords, N1353AChainThatIsRetiredBeforeItsFirstFrameTellsOfNone) {
   plant.run(2 * kSecond);
   const Programs::Log& log = plant.agents.programs.log_of("c");
   ASSERT_TRUE(log.sent.empty());
-  expected_failure("N1353", log.heard.empty());
+  EXPECT_THAT(log.heard, ::testing::IsEmpty());
 }
 
 }  // namespace

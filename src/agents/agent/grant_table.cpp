@@ -166,9 +166,10 @@ const GrantTable::Entry* GrantTable::update(const protocol::Update& update, cons
   if (found == entries_.end()) return nullptr;
   Entry& entry = found->second;
   // Who has a real source's turns depends on which grants run and which drain, and who is blamed for a failed turn
-  // depends on whether its spec has passed its checklist.
+  // depends on whether its spec has passed its checklist. A sink expects no more frames once an end is confirmed.
+  const bool has_stopped = update.phase == Phase::draining && entry.holding.is_unconfirmed && !update.is_unconfirmed;
   const bool concerns_carrier =
-      entry.holding.spec->attached && (update.phase != entry.holding.phase ||
+      entry.holding.spec->attached && (update.phase != entry.holding.phase || has_stopped ||
                                        (update.checklist.untested == 0) != (entry.holding.checklist.untested == 0));
   update.apply_to(entry.holding);
   if (concerns_carrier) dataplane_.install(entry, -kNever, now);

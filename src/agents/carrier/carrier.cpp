@@ -293,7 +293,16 @@ Micros Carrier::next_step() const {
 void Carrier::sweep() {
   forwarder_.sweep(now_);
   for (const Frame& frame : inbox_.sweep(now_.plant)) {
-    if (const Flow* flow = flow_at_place(frame)) drop_notes_.note_incomplete(*flow, frame, overflow_us_);
+    const Flow* flow = flow_at_place(frame);
+    if (flow == nullptr) continue;
+    if (overflow_us_ < frame.release_us) {
+      drop_notes_.note_incomplete(*flow, frame);
+      continue;
+    }
+    // This host may have dropped the rest, so the sink must not count it as lost on a link.
+    Message news{{frame, frame.release_us}};
+    news.drop(Fate::host_lag);
+    cross(*flow, std::move(news), now_.plant);
   }
   calls_.sweep(now_.plant);
   pacers_.sweep(now_);

@@ -77,10 +77,9 @@ void DropNotes::note_unanswered(const Flow& flow, Message& message, std::size_t 
   note(flow, message, std::move(drop));
 }
 
-void DropNotes::note_incomplete(const Flow& flow, protocol::Frame frame, Micros overflow_us) {
+void DropNotes::note_incomplete(const Flow& flow, protocol::Frame frame) {
   frame.fate = Fate::lost;
-  const Mishap mishap = overflow_us >= frame.release_us ? Mishap::overloaded : Mishap::incomplete;
-  Drop drop = dataplane::drop_at(flow, frame.hop, frame, mishap);
+  Drop drop = dataplane::drop_at(flow, frame.hop, frame, Mishap::incomplete);
   drop.due_us = last_chance(flow, frame, frame.hop, timing_.slot_us);
   report_.drops.push_back({std::move(drop), Cycles(flow).length_us()});
 }

@@ -24,9 +24,8 @@ class DropNotes {
   void note_arrived(const Flow& flow, Message& message, Micros at_us, const Moment& now);
   // The source or stage of the place that it names has made nothing. Its answer was wanted at `wanted_at`.
   void note_unanswered(const Flow& flow, Message& message, std::size_t wanted_at);
-  // Its deadline has passed with only a part of it at the place that the frame names. `overflow_us` is when this host
-  // last dropped packets that it had not read in time.
-  void note_incomplete(const Flow& flow, protocol::Frame frame, Micros overflow_us);
+  // Its deadline has passed with only a part of it at the place that the frame names.
+  void note_incomplete(const Flow& flow, protocol::Frame frame);
 
  private:
   void note(const Flow& flow, Message& message, protocol::Drop drop);

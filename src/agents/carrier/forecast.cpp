@@ -24,6 +24,19 @@ void Forecast::Term::follow_grants() {
   if (last_us != -kNever) until_us = last_us;
 }
 
+Micros Forecast::Term::turns_until_us(Micros heard_us) const {
+  return cycles.after(heard_us, 1) + 1 + std::max<Micros>(0, way.phase_us - least_phase_us);
+}
+
+// Sources that have confirmed the end send nothing unseen. But nothing is known of those of a grant that has gone.
+void Forecast::Term::follow_confirmation() {
+  if (!ended_us || !left_us.empty()) return;
+  Micros last_us = *ended_us;
+  for (const auto& [id, held] : grants) last_us = std::max(last_us, held.stopped_us);
+  until_us = std::min(until_us, last_us);
+  unseen_until_us = std::min(unseen_until_us, last_us);
+}
+
 void Forecast::install(const protocol::HoldingView& holding, const Way& way, Micros now) {
   if (!terms_.contains(holding.generation) && is_ending()) {
     for (auto& [generation, other] : terms_) other.was_ending = true;
@@ -59,8 +72,12 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   if (holding.phase == Phase::draining && until_us == holding.from_us && holding.stop_us < until_us)
     until_us = std::max(until_us, term.cycles.after(holding.stop_us, 1) + 1);
   term.least_phase_us = std::min(term.least_phase_us, way.phase_us);
-  term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us, protocol::end_of_turns(holding)};
+  Held& held = term.grants[holding.id] = {way, holding.grant->is_fallback() ? -kNever : until_us,
+                                          protocol::end_of_turns(holding)};
+  if (holding.phase == Phase::draining && !holding.is_unconfirmed)
+    held.stopped_us = std::max(holding.stop_us, term.turns_until_us(now));
   term.follow_grants();
+  term.follow_confirmation();
 }
 
 // The source has gone on with that term, so it has not begun the aborted one.
@@ -105,15 +122,14 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
   if (found == terms_.end()) return;
   Term& term = found->second;
   // The news is for another of the chain's sinks, and this one has another host.
-  if (term.way.is_hosted && !term.has_duty) return;
+  if (term.way.is_hosted && !term.has_duty && end.from_us != 0) return;
   term.has_duty = false;
   term.ended_us = end.until_us;
   // Unless it was told an instant, the source has had turns for a period more than is due.
   // One that hears late has more. Their frames show that, unless the path brings none.
   const auto until_if_heard_by = [&](Micros heard_us) {
-    const Micros turns_until_us =
-        term.cycles.after(heard_us, 1) + 1 + std::max<Micros>(0, term.way.phase_us - term.least_phase_us);
-    return end.passes_on ? end.until_us : std::max(end.until_us, std::min(term.until_us, turns_until_us));
+    return end.passes_on ? end.until_us
+                         : std::max(end.until_us, std::min(term.until_us, term.turns_until_us(heard_us)));
   };
   const bool is_path_silent = term.cycles.after(std::max(term.heard_us, Micros{0}), 1) + term.way.patience_us < now;
   term.unseen_until_us = until_if_heard_by(now + (end.is_last ? kToHearFromANeighbour : 0));

@@ -81,6 +81,7 @@ class Forecast {
     Way way;
     Micros until_us = kNever;      // a fallback has no source of its own, and so no say
     Micros turns_end_us = kNever;  // see protocol::end_of_turns
+    Micros stopped_us = kNever;    // its sources have confirmed that it drains, and release nothing from then on
   };
 
   struct Term {
@@ -113,7 +114,10 @@ class Forecast {
              release_from(cycles.start_of(cycles.containing(time))) < end_us();
     }
     [[nodiscard]] Micros release_from(Micros time) const { return cycles.first_release(way.phase_us, time); }
+    // A source that hears of an end at that time has had turns until this one.
+    [[nodiscard]] Micros turns_until_us(Micros heard_us) const;
     void follow_grants();
+    void follow_confirmation();
   };
 
   [[nodiscard]] bool is_ending() const;

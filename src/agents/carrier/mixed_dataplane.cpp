@@ -99,6 +99,7 @@ void MixedDataplane::begin_duty(const protocol::BeginDuty& begin, const Moment& 
 void MixedDataplane::end_duty(const protocol::EndDuty& end) {
   SimulatedDataplane::end_duty(end);
   const auto duty = duties_.find(end.generation);
+  if (duty == duties_.end() && end.from_us == 0 && has_real_grants()) orders_.emplace_back(end);
   if (duty == duties_.end() || duty->second.from_us > end.from_us) return;
   duties_.erase(duty);
   orders_.emplace_back(end);

@@ -215,6 +215,16 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
                            : tell_hosts(followers_of(*plant_, holding), update, hold, now);
   }
   if (before->duty != after.duty) tell_duties(*before, after, hold, now);
+  if (!before->duty && !after.duty && after.over() && !before->over()) {
+    for (const Holding& holding : before->grants) {
+      const auto end = [&] {
+        return protocol::EndDuty{after.id(), holding.generation, after.changed_us, 0, false, true};
+      };
+      if (holding.spec->attached && !holding.is_held && holding.phase != Phase::draining &&
+          !holding.grant->is_fallback())
+        tell_hosts(followers_of(*plant_, holding), end, hold, now);
+    }
+  }
   const auto ask = [&] { return ask_confirm_for(after); };
   if (before->order != after.order) tell_hosts(after.unconfirmed, ask, hold, now);
 }
