@@ -322,6 +322,41 @@ TEST_P(PacedAfterARestore, AndSoDoesARepair) {
   EXPECT_EQ(plant.marked_frames.marked("kept"), marked);
 }
 
+TEST_P(PacedAfterARestore, N2123AGrantThatWaitsStartsWhenItsChainGoesOut) {
+  Spec spec = plant.line("c", "m", 1);
+  spec.deadline_us = 100'000;
+  spec.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.admit(spec);
+  ASSERT_TRUE(uses(*plant.plant, *plant.status("c")->grants.front().grant, node_part(edge_of(1))));
+  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });
+  plant.run(2 * kSecond);
+  plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(1))}, Mode::draining}}});
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+  ASSERT_EQ(plant.status("c")->grants.size(), 2);
+  ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1)), nullptr);
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+}
+
+TEST_P(PacedAfterARestore, N2123AlsoWhenTheFallbackThatCarriesItFails) {
+  Spec spec = plant.line("c", "m", 1);
+  spec.deadline_us = 100'000;
+  spec.protection = Protection::edge;
+  plant.admit(spec);
+  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });
+  plant.run(2 * kSecond);
+  const ChainPtr chain = plant.status("c");
+  ASSERT_EQ(chain->grants.size(), 2);
+  for (const Holding& holding : chain->grants) {
+    const NodeIndex node = index_of_resource(jobs_of(*holding.grant).front().resource);
+    ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, node), nullptr);
+    plant.run(2 * kSecond);
+    EXPECT_EQ(plant.status("c")->state, State::running);
+    EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
+  }
+}
+
 TEST_P(PacedAfterARestore, AChainThatHasRunAllAlongKeepsItsMarks) {
   plant.admit(heavy("kept", 1, 1));
   restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });

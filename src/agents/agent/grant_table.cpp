@@ -84,6 +84,7 @@ const GrantTable::Entry& GrantTable::install(protocol::Install message, const Mo
     if (entry.holding.phase != Phase::draining) message.holding.awaits_room &= entry.holding.awaits_room;
     entry.holding = std::move(message.holding);
     entry.protects |= message.protects;  // its version may have begun to run while it loads
+    entry.rescue |= message.rescue && entry.holding.awaits_room;
     entry.interlude = message.interlude;
     entry.is_withdrawn = false;
   }

@@ -205,7 +205,11 @@ void Outlet::on_change(const ledger::StatusChange& change, HostTime now) {
     };
     const bool has_gone_on = before->interlude != after.interlude && after.interlude && after.interlude->is_unbroken &&
                              after.interlude->generation == holding.generation;
-    if (terms(*was) != terms(holding) || has_gone_on || has_news_of_states(*before, *was, after, holding))
+    // One that awaits its room starts all the same once its chain is out.
+    const bool ends_its_wait = holding.awaits_room && install_for(*plant_, after, holding).rescue &&
+                               !install_for(*plant_, *before, *was).rescue;
+    if (terms(*was) != terms(holding) || has_gone_on || ends_its_wait ||
+        has_news_of_states(*before, *was, after, holding))
       install(holding);
     protocol::Update news = update_for(*plant_, after, holding);
     if (news == update_for(*plant_, *before, *was)) continue;
