@@ -8,6 +8,8 @@ which stage a state belonged to, that a state had ended, or that a state was the
 | **The ledger names each state.** A stage of a new spec inherits an identity only from a clear match. | The stage's position | [N1552](bugs/n1552-another-cameras-state.md), [N1553](bugs/n1553-state-waits-at-former-sink.md) |
 | **A state ends only by a retire, or by a result of a spec that lacks it.** | Any live word, a smaller limit, and a file's age | [N1556](bugs/n1556-skip-ends-a-state.md), [N1561](bugs/n1561-abort-loses-grown-state.md), [N1562](bugs/n1562-wrong-date-deletes-state.md) |
 | **What no return can show, the keeper tells the witnesses before it tells the sink:** its choice between two turns, and a state's end. | A rule by which they guessed | [N1330](bugs/n1330-the-other-turns-state.md), [N1878](bugs/n1878-ended-state-returns.md) |
+| **The built-in copy depends on the sent spec alone.** Its places are derived, and comparisons ignore it. | A list of the nodes of that moment | [N2034](bugs/n2034-copy-never-uses-a-later-server.md), [N2037](bugs/n2037-sent-spec-lacks-the-copy.md) |
+| **A witness counts only for the time in which it can have made a state.** | The whole life of its grant | [N2036](bugs/n2036-copy-protects-late.md), [N2083](bugs/n2083-witness-of-a-timed-spec.md) |
 | **The ledger records each ending too,** so a witness keeps a state until it hears of one. | Its guess from a trial's turns | [N1752](bugs/n1752-loss-of-power-in-an-idle-trial.md), [N1878](bugs/n1878-ended-state-returns.md) |
 | **A keeper serves only while the ledger has its claim and its epoch.** Otherwise it asks the witnesses. | The age of its process | [N1042](bugs/n1042-old-state-comes-back.md), [N1554](bugs/n1554-restore-brings-old-state.md), [N1555](bugs/n1555-restore-revives-retired-state.md), [N1559](bugs/n1559-new-host-asks-nobody.md) |
 

@@ -18,5 +18,25 @@ A witness now keeps each state that may still be chosen, and not only the likeli
 **What it rests on.** If the preferred copy is lost, the notice is lost on every grant, and the power fails, all in one period, the witnesses still name the wrong turn.
 `LostNotices.N1330*` shows that, and is marked as expected to fail.
 
-**No rule of the witnesses can close it.** They then remember just what they would if the preferred copy had been heard and only the power had failed. That is a single failure, so they must go on with its state.
-The keeper would have to wait for an answer to its notice. But it sends one in each move and each switch to a standby, where no frame may be lost and the proof has no time for a round trip.
+## Why that stays
+
+**No rule of the witnesses can close it.** In each of these three runs they have both copies' states and no notice, so a new keeper must do the same in all:
+
+| Before the power failed | Failures | What is right |
+|---|---|---|
+| The sink heard neither copy | One | Either state, and no reset |
+| It heard the preferred copy | One, or two if that choice is announced too | The preferred state |
+| It heard the other | Three | The other state |
+
+So the keeper must know that a witness has its notice before it tells the sink.
+
+**We built that.** A witness answered the notice along the way of the returns, and the keeper held a standby's result until then, or dropped it at the deadline.
+
+| In the simulation | Without the answer | With it |
+|---|---|---|
+| The preferred copy, all notices and the power fail | The wrong state | The right state |
+| The preferred node dies. The stage takes 1 ms of 40, and each link up to 1.2 ms more. | No frame is lost | No frame is lost |
+| The same with a stage of 25 ms, and 0.6 or 1 ms more on each link | No frame is lost | A frame is lost, in both runs |
+
+It was not kept. No grant has time for that round trip, so it ends a fault that takes three failures in one period, and breaks a standby's promise for one.
+To book the round trip would shorten every such loop, and cannot be done for chains that run already. We have not built that.

@@ -22,4 +22,5 @@ It repeats that claim until it is taken, also after its own restart.
 **Cost.** One more entry in the log when a state ends, and the chain's grants are sent again. A claim lists the last 48 endings.
 
 **What it rests on.** The notice is lost on every grant, and the power fails before a controller has the claim. To close that, the sink would have to wait for a controller before it hears a new spec's first result, and a timed change must work without one.
+To wait for a witness instead was [tried for N1330](n1330-the-other-turns-state.md#why-that-stays), and loses frames. Here it would also make the new spec depend on the old spec's node.
 `LostNotices.N1878*` shows that, and is marked as expected to fail.
