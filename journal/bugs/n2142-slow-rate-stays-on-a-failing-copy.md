@@ -6,6 +6,8 @@
 
 **Cause.** Such a chain books an instance every 10 ms, and the agent took that for the time between its frames. So each run of failures had ended before the next frame came. The holds on deadly and slow frames, and the room that is kept for an untried chain, had the same mistake.
 
-**Fix.** They all go by the length of the chain's cycle.
+So had a high priority's claim to a model's last process, which lost it 12 of 12 frames.
 
-**Test.** `SickCopy.IsLeftByAChainWithASlowFrameRate` in `tests/simulation/last_copy_test.cpp`.
+**Fix.** They all go by the length of the chain's cycle. The lower priority gives up only the turns that the higher one may use.
+
+**Tests.** `SickCopy.IsLeftByAChainWithASlowFrameRate` in `tests/simulation/last_copy_test.cpp`, and `Shortage` in `tests/agent/shared_process_test.cpp`.

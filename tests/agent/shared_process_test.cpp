@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "carrier/process_shortage.h"
 #include "model/seats.h"
 #include "works.h"
 
@@ -163,6 +164,25 @@ TEST_F(SharedProcess, OneSlowFrameAfterACameraIsMendedBringsNoHoldBack) {
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 
+// N2146
+TEST_F(SharedProcess, SlowFramesAreWithheldForACameraThatSkipsMostPeriodsUntilItsLineStops) {
+  admit_two(1, 9);
+  leave_one_process();
+  run_us["first"] = 350 * kMillisecond;
+  int served = 0;
+  for (int second = 0; second < 12; ++second) {
+    stopped_line.clear();
+    double results = results_in(kPeriod)["second"];
+    stopped_line = "second";
+    results += results_in(kSecond)["second"];
+    served += second >= 4 && results > 0 ? 1 : 0;
+  }
+  EXPECT_GE(served, 7);
+  run_us["first"] = 0;
+  rig.run(10 * kSecond);
+  EXPECT_GT(results_in(kSecond)["first"], 0.98);
+}
+
 TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
   admit_two(5, 5);
   leave_one_process();
@@ -250,6 +270,19 @@ TEST_F(SharedProcess, TheLowerPriorityGivesUpOnlyTheTurnsThatAreInTheWay) {
   leave_one_process();
   rig.run(2 * kSecond);
   EXPECT_THAT(results_in(kSecond), testing::Each(testing::Pair(testing::_, testing::Gt(0.48))));
+}
+
+// N2142. The higher priority has a frame each second, in one of ten turns.
+TEST(Shortage, ASlowFrameRateKeepsItsClaimAndTakesOnlyTheTurnsThatItUses) {
+  constexpr Micros kTurn = kSecond / 10;
+  constexpr GrantId kHigh = 1, kLow = 2;
+  carrier::ProcessShortage shortage;
+  for (const Micros now : {Micros{0}, kSecond, 2 * kSecond}) {
+    shortage.note_use(kModel, kHigh, {now, now + 500, kTurn, kSecond}, now);
+    shortage.note_starved(kModel, kHigh, std::array{kLow}, now);
+  }
+  for (Micros now = 2 * kSecond + kTurn; now <= 3 * kSecond; now += kTurn)
+    EXPECT_EQ(shortage.withholds(kModel, kLow, {now - 100, now + 400, kTurn}, now - 100), now == 3 * kSecond) << now;
 }
 
 TEST_F(SharedProcess, AChainDoesNotGiveWayToItsOwnPriority) {

@@ -205,7 +205,8 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
                        const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
   const attachment::Program program = stage_on(flow, hop);
-  shortage_.note_use(program, message.label.frame.grant, {window.start_us, window.due_us, flow.period_us}, now.plant);
+  shortage_.note_use(program, message.label.frame.grant,
+                     {window.start_us, window.due_us, flow.period_us, Cycles(flow).length_us()}, now.plant);
   if (flow.legs[hop].inputs <= 1) {
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
@@ -229,6 +230,7 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     if (message.is_alive()) message.payload = states.end({}, std::nullopt);
     if (copies && message.is_alive() && message.label.content == Content::stage_skip)
       report_.observations.push_back(subject_at(flow, hop + 1));
+    slow_frames_.note_skip(program, flow.grant().chain, Cycles(flow).length_us(), now.plant);
     report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, Cycles(flow).length_us(),
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});

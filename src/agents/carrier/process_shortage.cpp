@@ -41,7 +41,7 @@ void ProcessShortage::note_served(const attachment::Program& program, GrantId gr
 
 void ProcessShortage::note_use(const attachment::Program& program, GrantId grant, const TurnSlots& slots, Micros now) {
   if (Claim* claim = find(program, grant))
-    std::tie(claim->until_us, claim->slots) = std::pair(latest_next_frame_us(now, slots.period_us), slots);
+    std::tie(claim->until_us, claim->slots) = std::pair(latest_next_frame_us(now, slots.between_frames_us), slots);
 }
 
 bool ProcessShortage::withholds(const attachment::Program& program, GrantId grant, const TurnSlots& slots,
@@ -50,11 +50,15 @@ bool ProcessShortage::withholds(const attachment::Program& program, GrantId gran
   return claims != claims_.end() && std::ranges::any_of(claims->second, [&](const auto& one) {
            const Claim& claim = one.second;
            const Micros period_us = claim.slots.period_us;
-           if (period_us == 0 || now > claim.until_us || now > claim.frame_us + std::max(kStandstill, 3 * period_us) ||
+           const Micros between_us = claim.slots.between_frames_us;
+           if (period_us == 0 || now > claim.until_us || now > claim.frame_us + std::max(kStandstill, 3 * between_us) ||
                !std::ranges::binary_search(claim.yielding, grant))
              return false;
            const Micros periods = std::max<Micros>(0, slots.start_us - claim.slots.due_us + period_us) / period_us;
-           return claim.slots.start_us + periods * period_us < slots.due_us;
+           // Each frame takes the next turn, so one that lies less than a period from its time may have it.
+           const Micros since_a_frame_us = periods * period_us % between_us;
+           return claim.slots.start_us + periods * period_us < slots.due_us &&
+                  std::min(since_a_frame_us, between_us - since_a_frame_us) < period_us;
          });
 }
 

@@ -14,6 +14,7 @@ struct TurnSlots {
   Micros start_us = 0;
   Micros due_us = 0;
   Micros period_us = 0;
+  Micros between_frames_us = period_us;  // longer if the chain has a frame rate, and leaves some turns unused
 };
 
 // Gives a stage's processes to the higher priorities, once fewer are left than calls were booked for.

@@ -14,6 +14,8 @@ constexpr std::int32_t kFewestOverruns = 3;
 constexpr Micros kFirstHold = micros(timers::kFailingAfter);
 // In a row. Slow frames that lie further apart may be the program's own pauses.
 constexpr std::int32_t kQuickFramesToClear = 4;
+// A camera may skip many periods between two pictures. After so long its line is taken to stand still.
+constexpr Micros kStandstill = 10 * kSecond;
 
 }  // namespace
 
@@ -65,14 +67,24 @@ void SlowFrames::note_crowded_out(const attachment::Program& program, const Fram
   for (auto& [slow, record] : found->second) record.has_harmed |= slow.chain != frames.chain && record.is_slow();
 }
 
+void SlowFrames::note_skip(const attachment::Program& program, ChainKey chain, Micros period_us, Micros now) {
+  const auto found = records_.find(program);
+  if (found == records_.end()) return;
+  for (auto& [slow, record] : found->second) {
+    if (slow.chain != chain && now < record.shared_frame_us + kStandstill)
+      record.shared_until_us = std::max(record.shared_until_us, latest_next_frame_us(now, period_us));
+  }
+}
+
 bool SlowFrames::withholds(const attachment::Program& program, const Frames& frames, Micros period_us, Micros now) {
   const auto found = records_.find(program);
   if (found == records_.end()) return false;
   const auto own = found->second.find(frames);
   if (own == found->second.end()) {
     for (auto& [slow, record] : found->second) {
-      if (slow.chain != frames.chain)
-        record.shared_until_us = std::max(record.shared_until_us, latest_next_frame_us(now, period_us));
+      if (slow.chain == frames.chain) continue;
+      record.shared_frame_us = now;
+      record.shared_until_us = std::max(record.shared_until_us, latest_next_frame_us(now, period_us));
     }
     return false;
   }

@@ -30,6 +30,8 @@ class SlowFrames {
   void note_in_time(const attachment::Program& program, const Frames& frames, Micros period_us);
   // One of these frames has missed its turn for the sake of others that were slow.
   void note_crowded_out(const attachment::Program& program, const Frames& frames);
+  // The chain still passes the stage, but has no frame for it in this period.
+  void note_skip(const attachment::Program& program, ChainKey chain, Micros period_us, Micros now);
   // Somebody has restarted the program, and may have mended it.
   void forget(const attachment::Program& program) { records_.erase(program); }
 
@@ -52,6 +54,7 @@ class SlowFrames {
     Micros active_us = 0;              // when the last of these frames came
     bool has_harmed = false;           // another chain, whose own frames are not slow
     Micros shared_until_us = -kNever;  // such a chain's next frame will have come by then
+    Micros shared_frame_us = -kNever;  // when the last one came
     std::int32_t quick_frames = 0;     // since the last that has overrun
     Micros hold_us = 0;                // zero while they are not withheld
     Micros next_try_us = 0;
