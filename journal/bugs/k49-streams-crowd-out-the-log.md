@@ -17,5 +17,5 @@ After such a wait, or a quiet time, a round is one write, and each next one is h
 
 **Not chosen.** Waiting for a round trip through the log after each round needs no look at the sockets. But the log is also slow in a flood of changes, just when the streams must be quick.
 
-**Cost.** One timer and one system call for each write. After a quiet time, the hundredth watcher hears of an event about 3 ms later, by calculation. A few watchers behind a slow card of the controller's own slow the others down.
+**Cost.** One timer and one system call for each write. After a quiet time, the hundredth watcher hears of an event about 3 ms later, by calculation. A few watchers behind a slow card of the controller's own can hold the others up for [half a second](n2125-watchers-that-are-off.md) at a time.
 A queue in a switch further on is not seen. No real card was tried.

@@ -1,6 +1,7 @@
 """A controller whose link is full. The test moves into a namespace, which has only its loopback."""
 import ctypes
 import http.client
+import json
 import os
 import subprocess
 import sys
@@ -21,17 +22,41 @@ def shell(command):
 
 @unittest.skipIf(harness.SANITIZED, "it holds real time against a limit")
 class FullLink(harness.TestCase):
-    def test_k49_event_streams_do_not_crowd_out_the_log_where_the_queue_knows_no_priorities(self):
+    def setUp(self):
+        super().setUp()
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
             self.skipTest(f"this user may not make network namespaces: {os.strerror(ctypes.get_errno())}")
         shell("ip link set lo up mtu 1500")
+
+    def watch(self, cluster, controller, source="127.0.0.1"):
+        connection = cluster.connect(controller, timeout=20)
+        connection.source_address = (source, 0)
+        connection.request("GET", "/v1/events", headers={"Authorization": f"Bearer {cluster.token}"})
+        self.addCleanup(connection.close)
+        stream = self.enterContext(connection.getresponse())
+        self.assertEqual(stream.status, 200)
+        return stream
+
+    def test_n2125_watchers_whose_packets_cannot_leave_hold_up_no_other(self):
+        cluster = self.start(controllers=1, agents=1, traffic=0)
+        for _ in range(12):
+            self.watch(cluster, 0, "127.0.0.2")
+        stream = self.watch(cluster, 0)
+        shell("tc qdisc add dev lo root handle 1: htb default 1")
+        self.addCleanup(shell, "tc qdisc del dev lo root")
+        shell("tc class add dev lo parent 1: classid 1:1 htb rate 10gbit quantum 1500")
+        shell("tc class add dev lo parent 1: classid 1:2 htb rate 8bit burst 1 cburst 1 quantum 1500")
+        shell("tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.0.2 flowid 1:2")
+        for number in range(3):
+            cluster.put(harness.chain(f"c{number}", wcet_us=100), wait="running")
+            while json.loads(stream.readline()).get("id") != f"c{number}":
+                pass
+
+    def test_k49_event_streams_do_not_crowd_out_the_log_where_the_queue_knows_no_priorities(self):
         cluster = self.start(agents=1, traffic=0.01)
         leader = cluster.leader()
         for _ in range(WATCHERS):
-            connection = cluster.connect(leader)
-            connection.request("GET", "/v1/events", headers={"Authorization": f"Bearer {cluster.token}"})
-            self.addCleanup(connection.close)
-            self.assertEqual(self.enterContext(connection.getresponse()).status, 200)
+            self.watch(cluster, leader)
         shell("tc qdisc add dev lo root tbf rate 2mbit burst 16k limit 1m")
         try:
             for number in range(5):

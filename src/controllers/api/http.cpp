@@ -43,6 +43,8 @@ constexpr Micros kLookForClientEvery = 100 * kMillisecond;
 constexpr int kMostUnsentBytes = 32 << 10;
 // The kernel keeps one connection from filling the link's queue, so only many together should count for much.
 constexpr std::size_t kMostCountedBacklog = 4 << 10;
+// Packets that wait for longer are held up by something other than the streams, which hold back long before.
+constexpr Micros kLongestCountedWait = 500 * kMillisecond;
 constexpr Micros kFirstLookAtBacklog = 300;
 constexpr Micros kLookAtBacklogEvery = 10 * kMillisecond;
 
@@ -179,18 +181,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   // A packet is charged to its socket until the network card has sent it.
-  void look_at_backlog_after(Micros delay) {
-    loop_->post_after(delay, [weak = weak_from_this(), delay] {
+  void look_at_backlog_after(Micros delay, Micros waited = 0) {
+    loop_->post_after(delay, [weak = weak_from_this(), delay, waited = waited + delay] {
       const auto self = weak.lock();
       if (!self) return;
       std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
       socklen_t size = sizeof memory;
       getsockopt(self->socket_.native_handle(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
       const std::size_t bytes = std::min<std::size_t>(memory[SK_MEMINFO_WMEM_ALLOC], kMostCountedBacklog);
-      *self->backlog_ += bytes - std::exchange(self->counted_bytes_, bytes);
+      const std::size_t counted = bytes > 0 && waited < kLongestCountedWait && self->is_answering() ? bytes : 0;
+      *self->backlog_ += counted - std::exchange(self->counted_bytes_, counted);
       self->watches_backlog_ = bytes > 0;
-      if (bytes > 0) self->look_at_backlog_after(std::min(2 * delay, kLookAtBacklogEvery));
+      if (bytes > 0) self->look_at_backlog_after(std::min(2 * delay, kLookAtBacklogEvery), waited);
     });
+  }
+
+  // The packets for a machine that is off wait while the kernel looks for its address, and take no room on the link.
+  bool is_answering() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_retransmits < 2;
   }
 
   void next_request() {
