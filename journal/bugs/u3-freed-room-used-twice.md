@@ -36,12 +36,12 @@ Without that, each camera that changes its host would count twice, and repairs w
 **Cause.** Only new specs waited, since a chain must be able to leave the very node that is not heard.
 
 **Fix.** One rule, in `ledger/lost_grants.h`: until those agents are heard, every attached grant across the passive switches that they can reach awaits its room. That takes away the mark, and need not stop the frames.
-A grant that is active runs unmarked, and so does the repair of a chain that is out or may be. An agent that has marked a grant's frames all along keeps doing so, since the lost history had booked that grant too.
+A grant that is active runs unmarked, and so does the repair of a displaced chain. Only the moves of running chains [do not wait](n2124-no-move-after-a-restore.md). An agent that has marked a grant's frames all along keeps doing so, since the lost history had booked that grant too.
 So an ordinary restore beside a running plant changes nothing for its chains.
 
 **Tests.** `PacedAfterARestore.TheBackupsOwnChainWaitsToo`, which was marked, and the three after it.
 
-**Cost.** While one agent runs and reaches no controller after a restore, drains and new fallbacks on passive switches wait too, and repaired chains have no priority. Each such chain gets one more revision when the wait ends.
+**Cost.** While one agent runs and reaches no controller after a restore, repaired chains on passive switches have no priority. Each such chain gets one more revision when the wait ends.
 An agent of 0.5.0 stops marking for that time.
 
 ## What is left
@@ -50,4 +50,5 @@ An agent of 0.5.0 stops marking for that time.
 |---|---|
 | Two agents have both failed, and still hear each other. | No rule can end it. To the controllers they look like two dead agents, whose room must be given away. To themselves it looks as if all controllers and their other neighbours had died, and then their chain must keep its marks. |
 | An agent first ran after the backup, and hears no controller after the restore. | The backup has no trace of it. If its node is in the backup's plant, it looks like a machine that was never installed, for which nothing may wait. It stops marking 0.75 s after its receiver has got a table without its way. `EvenForAnAgentThatIsNewerThanTheBackup` is marked as expected to fail. |
+| After a restore, a running chain is drained, moved or given a fallback. | Making those wait was tried, and [stopped chains](n2124-no-move-after-a-restore.md). |
 | After a restore, one agent comes back with a grant that the lost history had taken from it as failed, while another is still not heard. | It takes the grant for one that it has run all along. Nothing was tried. |

@@ -328,18 +328,26 @@ TEST_P(PacedAfterARestore, N2123AGrantThatWaitsStartsWhenItsChainGoesOut) {
   spec.stages[0].on = {edge_of(1), edge_of(2)};
   plant.admit(spec);
   ASSERT_TRUE(uses(*plant.plant, *plant.status("c")->grants.front().grant, node_part(edge_of(1))));
-  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });
+  // The agent that is not heard had all of the other edge node's cable.
+  const auto free_room = [&](ledger::Tables& backup) {
+    const ResourceIndex port = plant.plant->ports(edge_of(2)).front().in;
+    const ledger::FreedRoom::Share share{port, plant.plant->ports(camera_of(0)).front().out,
+                                         plant.plant->capacity(port)};
+    backup.freed_room = {std::make_shared<const ledger::FreedRoom>(
+        ledger::FreedRoom{.sender = camera_of(0), .receiver = edge_of(2), .shares = {share}})};
+  };
+  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); }, free_room);
   plant.run(2 * kSecond);
   plant.ask(controller::Write{{ledger::SetMode{{node_part(edge_of(1))}, Mode::draining}}});
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
-  ASSERT_EQ(plant.status("c")->grants.size(), 2);
+  ASSERT_EQ(std::ranges::count(plant.status("c")->grants, Phase::installing, &Holding::phase), 1);
   ASSERT_NE(plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(1)), nullptr);
   plant.run(2 * kSecond);
   EXPECT_EQ(plant.status("c")->state, State::running);
   EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
 }
 
-TEST_P(PacedAfterARestore, N2123AlsoWhenTheFallbackThatCarriesItFails) {
+TEST_P(PacedAfterARestore, N2124AProtectedChainOutlivesOneNodeAfterAnother) {
   Spec spec = plant.line("c", "m", 1);
   spec.deadline_us = 100'000;
   spec.protection = Protection::edge;
@@ -355,6 +363,19 @@ TEST_P(PacedAfterARestore, N2123AlsoWhenTheFallbackThatCarriesItFails) {
     EXPECT_EQ(plant.status("c")->state, State::running);
     EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
   }
+}
+
+TEST_P(PacedAfterARestore, N2124AChainLeavesAModelThatFails) {
+  Spec spec = plant.line("c", "m", 1);
+  spec.deadline_us = 100'000;
+  spec.stages[0].on = {edge_of(1), edge_of(2)};
+  plant.admit(spec);
+  ASSERT_TRUE(uses(*plant.plant, *plant.status("c")->grants.front().grant, node_part(edge_of(1))));
+  restore_after([&] { set_management(camera_of(0), agent::Fault::Kind::cut); });
+  plant.run(2 * kSecond);
+  plant.set_program("m", edge_of(1), {1, Mood::failing});
+  plant.run(3 * kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Words{"m"});
 }
 
 TEST_P(PacedAfterARestore, AChainThatHasRunAllAlongKeepsItsMarks) {

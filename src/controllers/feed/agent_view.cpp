@@ -186,8 +186,6 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
   const Version& version = version_of(chain, holding);
   const Grant& grant = *holding.grant;
   const bool is_protected = holding.spec->protection != Protection::none || holding.spec->standby;
-  // After a restore its grant may be gone, so it cannot wait for the very agent that is not heard.
-  const bool may_be_out = version.state == State::displaced || (holding.awaits_room && !version.awaited_agents.empty());
   protocol::Install install{
       .holding = {.id = holding.id,
                   .generation = holding.generation,
@@ -209,7 +207,7 @@ protocol::Install install_for(const Plant& plant, const Chain& chain, const Hold
                   .state_limits = ledger::state_limits_of(chain, holding)},
       .path = path_of(plant, grant),
       .at_us = chain.changed_us,
-      .rescue = may_be_out && holding.phase == Phase::installing,
+      .rescue = version.state == State::displaced && holding.phase == Phase::installing,
       .ids = ids_for(plant, grant),
       .protects = version.state == State::running && holding.generation == version.generation && is_protected,
       .ways = ways_of(plant, grant),

@@ -132,9 +132,13 @@ void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
   if (awaits(before) && !awaits(&after)) std::erase(tables.awaiting_room, after.id());
 }
 
-bool must_await_room(const Tables& tables, const Queues& booked, const Version&, const Holding& holding) {
+bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding) {
   if (!is_marked(tables, *holding.grant)) return false;
-  return may_meet_lost_grants(tables, *holding.grant) || needs_freed_room(tables, booked, *holding.grant);
+  // Such a grant would not start, and a chain must be able to leave a bad place, or the very nodes that are not heard.
+  const bool is_a_move = (version.has_run || holding.repairs) && version.state != State::displaced &&
+                         holding.phase == Phase::installing && !holding.is_reported;
+  return (!is_a_move && may_meet_lost_grants(tables, *holding.grant)) ||
+         needs_freed_room(tables, booked, *holding.grant);
 }
 
 bool is_due(const Tables& tables, const FreedRoom& room, Micros now_us) {
@@ -162,10 +166,7 @@ Outcome Ledger::run(const Vacated& vacated) {
 }
 
 void Ledger::end_waits_for_room() {
-  // After a restore thousands of agents may come one by one, while thousands of chains wait for the last.
-  constexpr std::size_t kFewChains = 100;
-  const bool all_wait = tables_.awaiting_room.size() > kFewChains && may_lost_grants_be_anywhere(tables_);
-  for (const std::string& id : all_wait ? std::vector<std::string>() : tables_.awaiting_room) {
+  for (const std::string& id : std::vector(tables_.awaiting_room)) {
     const ChainPtr before = find(id);
     if (!before) {
       std::erase(tables_.awaiting_room, id);

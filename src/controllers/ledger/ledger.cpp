@@ -14,6 +14,7 @@
 #include "ledger/hit.h"
 #include "ledger/home.h"
 #include "ledger/lifecycle.h"
+#include "ledger/lost_grants.h"
 #include "ledger/plant_check.h"
 #include "ledger/prefetch.h"
 #include "ledger/state_naming.h"
@@ -236,8 +237,11 @@ Outcome Ledger::outcome_of(const Command& command, bool tends_old_rooms) {
   stamp_.author.reset();
   advance_changes();
   if (tends_old_rooms) tend_old_rooms();
+  // After a restore thousands of agents may come one by one, while thousands of chains wait for the last.
+  const bool may_be_the_last = std::holds_alternative<Register>(command.action) && !tables_.awaiting_room.empty() &&
+                               !may_lost_grants_be_anywhere(tables_);
   if (room_before != std::tuple(tables_.openings, tables_.freed_room.size()) ||
-      std::holds_alternative<SetHealth>(command.action) || std::holds_alternative<Register>(command.action))
+      std::holds_alternative<SetHealth>(command.action) || may_be_the_last)
     end_waits_for_room();
   outcome.revision = tables_.revision;
   if (command.claim && !outcome.again) remember(*command.claim, outcome);
@@ -396,7 +400,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
 // Gives the status its revision. Every freeing of a grant comes through here.
 ChainPtr Ledger::store_status(const ChainPtr& before, Chain after, Telling telling) {
   after.is_successor &= (after.state != State::running || untested_of(after) != 0) && after.state != State::retired;
-  after.changed_us = tables_.time_us;  // a stake may count from it
+  after.changed_us = tables_.time_us;                          // a stake may count from it
   if (contention_.update(tables_, after)) ++tables_.openings;  // what had to wait for it may go ahead
   for (const Holding& holding : before ? before->grants : std::span<const Holding>()) {
     if (std::ranges::count(after.grants, holding.id, &Holding::id) > 0) continue;
