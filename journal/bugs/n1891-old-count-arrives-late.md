@@ -18,3 +18,7 @@ So the sink asks for a session that ends after 0.5 s without a request, and make
 That costs up to six reads a second, and a new session after a stall or a fault of over 0.3 s. A server that cannot open a session in 0.5 s is asked for one of 10 s.
 
 **Open.** A server may grant a longer session than it is asked for. And a drain can hand over within 0.5 s of a write that is held up, if the deadline is that short. Nothing that a client sends can make the server refuse that write, so the manual still tells the PLC to act only on a count that goes up. `test_n1891_nor_one_that_is_held_for_less_than_a_session` is expected to fail.
+
+**With a long session no fix is possible.** The old host may die just after the gateway has taken its write. The server then accepts that write for as long as the session lasts, only the dead process could close that session, and the successor has to write within two seconds.
+
+**In a drain** the next host could wait for a session's length whenever the former sink has not answered its last word. The agent cannot tell a held write from a slow program, so that would make good results late beside any slow sink, and it would help only with a server that grants 0.5 s. It was not built.

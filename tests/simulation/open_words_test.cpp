@@ -1,7 +1,6 @@
-// What a sink hears around a cancel or a retire. A test that ends in `expected_failure` shows an open bug.
+// What a sink hears around a cancel or a retire.
 
 #include "simulation/two_hosts.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -33,7 +32,7 @@ TEST(OpenWords, N2053ASinkHearsNoLossOfCyclesThatWentToAnother) {
     plant.run(2 * kSecond);
     lost += std::ranges::count(plant.agents.programs.log_of("c").heard, Cause::lost, &Programs::Frame::cause);
   }
-  expected_failure("N2053", lost == 0);
+  EXPECT_EQ(lost, 0);
 }
 
 TEST(OpenWords, N2054ACancelOfAnotherCameraAndHostLosesNoFrame) {

@@ -55,7 +55,10 @@ void Forecast::install(const protocol::HoldingView& holding, const Way& way, Mic
   const bool is_overtaken = holding.until_us != 0 && holding.until_us <= holding.from_us;
   const bool comes_back = holding.phase != Phase::draining && holding.from_us >= term.until_us && !is_overtaken;
   if (comes_back || (is_overtaken && has_begun && term.until_us < holding.until_us)) {
-    term.pause_from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
+    const Micros from_us = std::min(term.until_us, term.ended_us.value_or(kNever));
+    // If it has had no release since its last pause, the two are one.
+    const bool goes_on = term.pause_until_us != 0 && term.release_from(term.pause_until_us) >= from_us;
+    term.pause_from_us = goes_on ? std::min(term.pause_from_us, from_us) : from_us;
     term.pause_until_us = holding.from_us;
   }
   if (comes_back) {
