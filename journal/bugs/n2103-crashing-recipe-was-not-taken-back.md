@@ -11,3 +11,7 @@
 **Test.** `test_n2103_*` in `tests/e2e/test_undo_files.py` failed without the fix.
 
 **Cost.** If the program or node never returns, the command now waits for all of its time.
+
+**At a short period** that took up to a minute, as the tester of the fix found. With `readmit` the recipe crashes each restarted model within about 0.1 s, and each try first waited a second for the failed change to end.
+No request now waits for an interruption that has failed, and the command tries again as soon as the chain's status changes. `Changes.N2103…` tests the first.
+A try that meets the readmission can get `no_room`, as one of four runs then did. So that refusal counts only if it comes twice in a row. That race has no test.

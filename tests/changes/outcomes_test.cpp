@@ -270,6 +270,16 @@ TEST_F(Rehearsed, N1987TheAnswerToAPutSaysThatItWillBeTakenBack) {
   EXPECT_EQ(answer->revision, chain("a")->revision);
 }
 
+TEST_F(Changes, N2103TheOldSpecDoesNotWaitForAnInterruptionThatHasFailed) {
+  const auto swap_to = [](const char* model) { return request({Retire{"a"}, put_of("a", model)}); };
+  const auto waits = [&] { return ledger.change_in_the_way(std::get<Decide>(swap_to("v0").action)) != nullptr; };
+  ledger.apply(swap_to("v1"));
+  switch_on_stopped_lines();
+  EXPECT_TRUE(waits());
+  find("a", Check::stage, Finding::failed);
+  EXPECT_FALSE(waits());
+}
+
 TEST_F(Changes, N1815AChangeSaysWhetherAnOperatorHasEndedIt) {
   const auto by_hand = [&](Command command) {
     command.author = std::make_shared<const Author>(Author{"admin", "the line is off"});

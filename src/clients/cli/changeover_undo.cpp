@@ -69,6 +69,21 @@ void allow_made(client::Client& client, const Plant& plant, client::Changes& cha
   }
 }
 
+// A chain with `readmit` gets a restarted program at once, and crashes it again within a few periods. So the next try
+// comes as soon as its status changes.
+void await_news_of(client::Client& client, const std::string& id) {
+  constexpr Micros kLongestWait = 250 * kMillisecond;
+  constexpr Micros kLookEvery = 10 * kMillisecond;
+  const auto revision = [&] {
+    return id.empty() ? 0 : client::integer_of(client::fetch_statuses(client, std::vector{id}).front(), "revision");
+  };
+  const std::int64_t known = revision();
+  for (const Micros end_us = monotonic_now() + kLongestWait; monotonic_now() < end_us;) {
+    client.loop().run_for(kLookEvery);
+    if (revision() != known) return;
+  }
+}
+
 // Those of the millisecond in which that change was made. Empty if the controllers have forgotten it.
 boost::json::array entries_at_start_of(client::Client& client, const boost::json::value& change) {
   const std::string made = client::text_of(client::field_of(change, "made"), "at");
@@ -300,7 +315,7 @@ void Changeover::take_back(std::span<Item* const> items) {
     // The new spec may have crashed a program that the old one needs too, and that is about to be restarted.
     std::optional<Changeover> attempt;
     Meter meter;
-    for (const Micros began_us = monotonic_now();; pause_between_looks(client_, began_us)) {
+    for (bool was_short_of_room = false;;) {
       client::Changes left = changes;
       allow_made(client_, *plant_, left);
       attempt.emplace(client_, plant_, std::move(left)).takes_back_ = true;
@@ -308,9 +323,14 @@ void Changeover::take_back(std::span<Item* const> items) {
         attempt->apply(patience_);
         break;
       } catch (const client::ApiError& error) {
-        const bool may_pass = client::text_of(error.body(), "reason") == "path_unhealthy";
+        // Room is short for one try if the failed spec is readmitted while the old one is being planned.
+        const bool is_short_of_room = lacked_room(error.body());
+        const bool may_pass =
+            client::text_of(error.body(), "reason") == "path_unhealthy" || (is_short_of_room && !was_short_of_room);
+        was_short_of_room = is_short_of_room;
         if (!may_pass || attempt->has_been_answered() || monotonic_now() >= end_us_) throw;
         meter.show(harmless(fmt::format("Waiting to put the old specs back: {}", error.what())));
+        await_news_of(client_, client::text_of(error.body(), "id"));
       }
     }
     const Changeover& back = *attempt;

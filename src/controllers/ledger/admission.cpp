@@ -209,7 +209,10 @@ ChangePtr Ledger::change_in_the_way(const Decide& decide) const {
   const Wishes wishes = wishes_of(*this, decide);
   if (const Wish* wish = first_conflict(decide, wishes)) return find_change(wish->candidate->change);
   for (const Wish& wish : wishes) {
-    if (wish.supersedes && wish.candidate->state != ChangeState::preparing) return find_change(wish.candidate->change);
+    if (!wish.supersedes || wish.candidate->state == ChangeState::preparing) continue;
+    // An interruption that has failed does not end by itself, and its line stands meanwhile.
+    if (ChangePtr change = find_change(wish.candidate->change); change && !(change->interrupts && change->reason))
+      return change;
   }
   return nullptr;
 }
