@@ -66,10 +66,10 @@ class FurtherHost : public ::testing::Test {
     plant.agents.start(host);
   }
   // The only host fails, and its chain goes to a further one.
-  void replace_failed_host(Kind kind) {
+  void replace_failed_host(Kind kind, bool stays_listed = true) {
     plant.breakdowns.inflict(kind, edge_of(0));
     plant.run(3 * kSecond);
-    ASSERT_FALSE(plant.ask(controller::Write{{with_further_host()}}).refusal);
+    ASSERT_FALSE(plant.ask(controller::Write{{stays_listed ? with_further_host() : with_hosts({further})}}).refusal);
     move_to_further_host();
     plant.run(3 * kSecond);
     ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
@@ -197,15 +197,16 @@ TEST_F(DistantHost, N2052NorIfNoNeighbourOfItHearsOfTheRestore) {
   expected_failure("N2052", is_served_once_and_last_by_former());
 }
 
-TEST_F(DistantHost, N1870SilencesAFailedOneThatReturnsWithoutTheControllers) {
-  replace_failed_host(Kind::pause);
+// Its successor sends it no word.
+TEST_F(DistantHost, N1870SilencesAReplacedOneThatReturnsWithoutTheControllers) {
+  replace_failed_host(Kind::pause, false);
   EXPECT_TRUE(has_one_host(bring_back_without_controllers()));
 }
 
 // It has been running all the while, and nothing tells it that its cable is back.
 TEST_F(DistantHost, N1870AndOneThatReturnsByItsCableAtOnce) {
   ASSERT_TRUE(plant.agents.inject(plant.agents.host_of(edge_of(0)), {agent::Fault::Kind::cut}));
-  replace_failed_host(Kind::deaf);
+  replace_failed_host(Kind::deaf, false);
   plant.run(kSecond / 4);
   const Micros from = bring_back_without_controllers();
   EXPECT_TRUE(has_one_host(from + 60 * kMillisecond));
