@@ -11,6 +11,9 @@ A trunk needs no neighbour any more: without ARP a port sends to its own MAC add
 
 **Test.** `test_n1701_*` in `tests/networks/test_switch_setup.py` failed before the fix.
 
+**Left.** The switch asks by ARP with its management address as the sender, which a Linux device with `rp_filter` and no route there ignores. A second tester found that, and `test_n1701_also_*` is expected to fail.
+To ask with no address would mend it, but a PLC that checks for duplicate addresses as its link comes up can take that for a conflict.
+
 **Cost.** A routed switch needs a kernel with multipath routes and `veth`, as the usual distributions have.
 
 **Tried in vain.** Each way puts the routes on an interface above the port.

@@ -4,8 +4,14 @@ import itertools
 import json
 import shutil
 import socket
+import sys
+from pathlib import Path
 
 from rings import BedTest, edge, harness, linux_burst, ring, three_servers
+
+sys.path.append(str(Path(__file__).parents[1] / "known"))
+
+from known import demand, expected_failure  # noqa: E402
 
 MARK = 46 << 2
 
@@ -65,6 +71,18 @@ class SetUpNetworks(BedTest):
                     bed.shell(switch, f"ip link set dev {link} down; ip link set dev {link} up")
         bed.await_cables()
         self.check_ways(bed)
+
+    @expected_failure("N1701")
+    def test_n1701_also_to_a_device_that_ignores_arp_from_the_switchs_management_address(self):
+        bed = self.build(three_servers(), pin="routes")
+        [switch] = (machine for machine, link in bed.ports if link == "to-cam-1" and machine != "cam-1")
+        bed.shell(switch, "ip link set dev lo up; ip address add 198.19.7.1/32 dev lo")
+        bed.shell("cam-1", "echo 2 >/proc/sys/net/ipv4/conf/all/rp_filter")
+        way = "edge-2", bed.address("edge-2"), "cam-1", bed.address("cam-1")
+        self.assertIsNotNone(self.send(bed, *way))
+        bed.shell(switch, "ip link set dev to-cam-1 down; ip link set dev to-cam-1 up")
+        bed.await_cables()
+        demand(self.send(bed, *way, patience=3) is not None, "the camera cannot be reached")
 
     def check_ordinary_traffic(self, bed):
         for switch, host in itertools.product(bed.named("switch"), bed.named("host")):
