@@ -317,3 +317,21 @@ class TooLargeForOneDecision(lines.Commands):
         self.assertEqual(reply.status, 413)
         self.apply(self.kept, *PRUNE)
         self.assertEqual(self.live(), ["slow"])
+
+
+class OnASlowLine(lines.Line):
+    def layout(self):
+        return {**super().layout(), "cycle_us": 400_000}
+
+    def test_n2104_a_saved_plan_keeps_the_interrupt_that_a_state_needs(self):
+        def tracker(**fields):
+            spec = attached("old", "v1", **fields)
+            return {**spec, "stages": [{**spec["stages"][0], "state_bytes": 16}]}
+        self.apply(tracker(release_us=390_000))
+        plan = self.folder / "plan.json"
+        for spec, needs_it in ((tracker(release_us=390_000, bytes=200), False), (tracker(release_us=0), True)):
+            file = self.file(spec)
+            self.assertEqual("needs_interrupt" in self.cluster.cli("plan", "-f", file, expect=None).stdout, needs_it)
+            self.cluster.cli("plan", "-f", file, "--interrupt", "--save", plan, expect=1)
+            self.assertEqual("interrupt" in plan.read_text(), needs_it)
+        self.cluster.cli("apply", "-f", plan, "--no-wait")

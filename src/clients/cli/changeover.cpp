@@ -11,6 +11,7 @@
 #include "cli/timed.h"
 #include "cli/wording.h"
 #include "format/text.h"
+#include "model/state.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -24,6 +25,19 @@ using Effect = Changeover::Effect;
 constexpr std::size_t kMostAdvised = 8;
 
 bool lacks_advice(const json::value& result) { return lacked_room(result) && field_of(result, "chains").is_null(); }
+
+// Of the puts, those that would be refused without `interrupt` for the sake of a stage's state. No dry run marks them.
+std::set<std::string> interrupting_a_state(client::Client& client, const Plant& plant, const client::Changes& puts) {
+  std::set<std::string> ids;
+  if (puts.list.empty()) return ids;
+  const json::value body =
+      client::body_of(client.call({"POST", "/v1/changeovers?dry_run=true", client::write_changeover(puts, plant)}));
+  for (std::size_t index = 0; const json::value& result : client::list_of(body, "results")) {
+    if (text_of(result, "field").ends_with("state_bytes")) ids.insert(puts.list.at(index).id);
+    ++index;
+  }
+  return ids;
+}
 
 // A call for each id takes several times as long as one for a list.
 std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
@@ -299,6 +313,12 @@ std::vector<Changeover::Item*> Changeover::select(Test test) {
 std::string Changeover::pinned() const {
   client::Changes changes{.atomic = atomic_, .make_room = make_room_, .at = at_, .cycle_us = plant_->timing().cycle_us};
   const std::size_t count_of_retires = count(Effect::retired);
+  client::Changes stateful;
+  for (const Item& item : items_) {
+    if (atomic_ && item.last && item.change.interrupt && item.change.spec && has_state(*item.change.spec))
+      stateful.list.push_back({item.change.id, item.change.spec});
+  }
+  const std::set<std::string> for_a_state = interrupting_a_state(client_, *plant_, stateful);
   for (Item item : items_) {
     if (item.is_later && item.earlier != nullptr && !field_of(item.before, "next").is_null())
       throw InputError(
@@ -306,7 +326,8 @@ std::string Changeover::pinned() const {
     if (item.is_later && (item.earlier != nullptr || item.stands)) continue;
     if (item.earlier == nullptr) pin(item.change, item.before, *plant_);
     // What was approved without a gap must not get one later. A new chain's `interrupt` is for the retired ones' room.
-    item.change.interrupt &= !atomic_ || item.interrupts || !item.was_live || count_of_retires > 0;
+    item.change.interrupt &=
+        !atomic_ || item.interrupts || !item.was_live || count_of_retires > 0 || for_a_state.contains(item.change.id);
     std::ranges::move(changes_for(std::array{&item}, atomic_).list, std::back_inserter(changes.list));
     changes.list.back().next = item.change.next;
     changes.list.back().is_apart = item.change.is_apart;
