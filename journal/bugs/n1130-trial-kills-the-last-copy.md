@@ -27,7 +27,7 @@ The ledger draws the same conclusion from the death (`ledger/deadly_trial.h`), s
 **Cost.** If a process is killed with a new spec's first frame in hand, or only one node's copy crashes on it, that spec is repaired instead of falling back. With two copies its change aborts, and a new chain is revoked if others need the last copy.
 
 **A second process now saves the fallback's copy.** It took three, since an agent withheld frames only after two deaths of its own. Frames that come on a fallback and kill a process get no last one that other chains use, until a dead one is replaced.
-The same now holds for a standby and for full protection, whose frames reach two copies at once. Their copies took three processes before.
+The same now holds for a standby's copy, and for the second of full protection. Those took three processes before. The first grant's copy must not do so too ([N2148](n2148-one-picture-stops-a-standby-chain.md)).
 `LastProcess` in `tests/simulation/last_copy_test.cpp` shows both. The twin carries the chain meanwhile, so the price is paid only in a double failure, as [N1830](n1830-one-kill-on-a-shared-fallback.md).
 Frames that hang a model were [N2141](n2141-hanging-frames-take-every-process.md).
 

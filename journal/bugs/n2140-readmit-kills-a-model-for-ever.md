@@ -6,7 +6,7 @@
 
 **Cause.** Each death revoked both chains. The last copy was kept only for chains that were not over, so the suspect was readmitted beside the other. Each readmission is a new generation, so the agent took every death for a first.
 
-**Fix.** A chain that awaits readmission needs the copy too (`health/judge_deaths.cpp`). The suspect may go back after one death, and not after the second.
+**Fix.** A chain that awaits readmission after [such a death](n2147-dead-line-keeps-the-last-copy.md) needs the copy too (`health/judge_deaths.cpp`). The suspect may go back after one death, and not after the second.
 
 **Test.** `TheOnlyCopyIsKeptForAChainThatAwaitsReadmission` in `tests/health/deaths_test.cpp`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A hang counts as a death after 1.2 s. Until then each further frame went to the next idle process, and those deaths all counted as one.
 
-**Fix.** A frame that is overdue in a process counts as a death for as long as it stays there (`may_hang_too_many` in `carrier/calls.cpp`). So a chain's frames get no third process, no second one while they are on probation, and not the last one of a copy if they reach another too.
-That holds if another chain calls the copy, or the frames reach another. Processes that hang one after another count as so many deaths.
+**Fix.** A frame that is overdue in a process counts as a death for as long as it stays there (`may_hang_too_many` in `carrier/calls.cpp`). So a chain's frames get no third process, no second one while they are on probation, and not the last one of a fallback's or a standby's copy.
+That holds on such copies, and on those that another chain calls. Processes that hang one after another count as so many deaths.
 
 **Not chosen.** To withhold frames after the first would stop a chain for a second whenever one process stalls.
 

@@ -196,11 +196,13 @@ TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
 class HangingFrames : public SharedProcess {
  protected:
   // Each of the first `hangs` frames takes its process for so long. Gives how many of its frames the program gets in
-  // `span`. The chain has a standby, or else shares the program with another.
-  int calls_in(Micros span, std::size_t processes, bool has_standby, int hangs, Micros hang_us = 60 * kSecond) {
+  // `span`. The grant is a standby, or else shares the program with another.
+  int calls_in(Micros span, std::size_t processes, bool is_standby, int hangs, Micros hang_us = 60 * kSecond) {
     const Way way{.chain = "first", .bytes = 100};
-    admit(attached(way), changed(attached(way).install(0), [&](Grant&, Spec& spec) { spec.standby = has_standby; }));
-    if (!has_standby) admit(attached({.id = 2, .generation = 2, .chain = "second", .release_us = 250, .bytes = 100}));
+    auto install = attached(way).install(0);
+    install.holding.twin = is_standby ? 7 : 0;
+    admit(attached(way), install);
+    if (!is_standby) admit(attached({.id = 2, .generation = 2, .chain = "second", .release_us = 250, .bytes = 100}));
     carriers.set_processes(kEdge1, kModel, processes);
     carriers.answer = [this, hangs, hang_us](const Carriers::Called& call) {
       return Carriers::Answer{call.program.role == Role::stage && call.chain == "first" && ++calls_ <= hangs ? hang_us

@@ -41,6 +41,14 @@ class Deaths : public ::testing::Test {
     chain.is_failing = is_failing;
     tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
   }
+  void await_readmission(const std::string& id, NodeIndex cause) {
+    Spec spec = attached(id);
+    spec.readmit = true;
+    Chain chain;
+    std::tie(chain.spec, chain.state) = std::pair(std::make_shared<const Spec>(spec), State::revoked);
+    chain.trouble = std::make_shared<const Refusal>(Refusal{.reason = Reason::path_failed, .part = node_part(cause)});
+    tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
+  }
   void die(NodeIndex node, const std::vector<std::string>& in_hand, bool had_answered) {
     now += kSecond;
     told[node].processes = 0;
@@ -187,17 +195,21 @@ TEST_F(Deaths, NorIsOneToWhichItHasMoved) {
 // N2140
 TEST_F(Deaths, TheOnlyCopyIsKeptForAChainThatAwaitsReadmission) {
   for (const NodeIndex node : {kEdgeB, kEdgeC}) told[node].processes = 0;
-  Spec spec = attached("sound");
-  spec.readmit = true;
-  Chain chain;
-  std::tie(chain.spec, chain.state) = std::pair(std::make_shared<const Spec>(spec), State::revoked);
-  tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
+  await_readmission("sound", kEdgeA);
   die(kEdgeA, {"c"}, true);
   restart(kEdgeA);
   EXPECT_THAT(barred("c"), IsEmpty());
   die(kEdgeA, {"c"}, true);
   restart(kEdgeA);
   EXPECT_THAT(barred("c"), ElementsAre(kEdgeA));
+}
+
+// N2147
+TEST_F(Deaths, ButNotForOneThatWasRevokedForSomethingElse) {
+  told[kEdgeC].processes = 0;
+  await_readmission("off", kCamera);
+  die(kEdgeA, {"c"}, true);
+  EXPECT_THAT(barred("c"), IsEmpty());
 }
 
 }  // namespace

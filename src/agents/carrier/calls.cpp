@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/protection.h"
 #include "model/state_copy.h"
 #include "model/timers.h"
 
@@ -271,8 +270,6 @@ bool Calls::has_rival(const Key& key, Micros release_us, const Window& window) c
   });
 }
 
-bool Calls::Call::reaches_another_copy() const { return is_on_fallback || has_twin(*spec); }
-
 // A hang counts as a death only after a second, in which each further frame would take another process. So while a
 // chain's frames are overdue in processes, they get no more of those than Quarantine lets them crash, if other chains
 // may need them.
@@ -295,10 +292,10 @@ bool Calls::may_hang_too_many(Call& call, const Moment& now) {
     return false;
   });
   call.follows_an_overdue_one = overdue > 0;
-  if (taken >= crew.processes || (now.plant > crew.shared_until_us && !call.reaches_another_copy())) return false;
+  if (taken >= crew.processes || (now.plant > crew.shared_until_us && !call.is_on_a_spare)) return false;
   const bool takes_the_last = taken + 1 == crew.processes;
   return overdue >= (call.is_on_probation ? 1U : 2U) ||
-         ((is_one_late || overdue > 0) && takes_the_last && call.reaches_another_copy());
+         ((is_one_late || overdue > 0) && takes_the_last && call.is_on_a_spare);
 }
 
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
@@ -344,7 +341,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .called_us = now.plant,
                      .finish_us = window.finish_us,
                      .is_on_trial = is_tried(flow.holding),
-                     .is_on_fallback = flow.grant().is_fallback(),
+                     .is_on_a_spare = flow.grant().is_fallback() || flow.holding.twin != 0,
                      .priority = spec.priority,
                      .grant = frame.grant,
                      .behind = stages_behind(spec, flow.places[place].message),
@@ -589,7 +586,7 @@ void Calls::note_casualty(const Call& call, Casualty::Kind kind, bool was_killed
   const Micros called_us = call.grip == Grip::hangs && call.follows_an_overdue_one ? now.plant : call.called_us;
   const bool is_repeated =
       kind == Casualty::dead && quarantine_.note_death(call.program, call.frames(), is_alone, called_us, now.plant);
-  if (kind == Casualty::dead && is_alone && call.reaches_another_copy() && !was_killed)
+  if (kind == Casualty::dead && is_alone && call.is_on_a_spare && !was_killed)
     quarantine_.note_death_beside_another(call.program, call.frames());
   report_.casualties.push_back({call.program, call.key.chain, call.key.stage, kind, is_alone, is_repeated});
 }

@@ -147,7 +147,7 @@ class Calls {
     bool is_on_probation = false;  // see Quarantine
     bool is_stuck = false;         // it has been reported as such
     bool is_slow_suspect = false;  // it is the only frame of its batch that SlowFrames suspects
-    bool is_on_fallback = false;
+    bool is_on_a_spare = false;  // a fallback, a standby or a second copy: its frames reach another node too
     bool follows_an_overdue_one = false;  // an earlier one of these frames had a process when it was called
     Grip grip = Grip::none;
     bool finds_it_sick = false;  // it is a new spec's, and the program overran before it had that spec's frames
@@ -167,7 +167,6 @@ class Calls {
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     // With a frame rate, that is longer than the period in its key.
     [[nodiscard]] Micros between_frames_us() const { return Cycles(*spec).length_us(); }
-    [[nodiscard]] bool reaches_another_copy() const;
     [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
     [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
     [[nodiscard]] bool is_alone() const { return batch && batch->grants.size() == 1; }

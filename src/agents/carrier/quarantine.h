@@ -34,7 +34,7 @@ class Quarantine {
   // `is_alone` if no other frame in hand can have been the cause. Returns whether these frames will now be withheld.
   bool note_death(const attachment::Program& program, const Frames& frames, bool is_alone, Micros called_us,
                   Micros now);
-  // The frames of that death came on a fallback, or on one of two grants that both carry them. So they may just have
+  // The frames of that death came on a fallback, or on the second of two grants that carry them. So they may just have
   // killed another node's process too. If other chains call the program here, those frames get its last process only
   // when a dead one has been replaced.
   void note_death_beside_another(const attachment::Program& program, const Frames& frames);

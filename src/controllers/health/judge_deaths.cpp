@@ -117,13 +117,22 @@ class Usage {
       }
     }
     for (const Version* version : chain.all_versions()) {
-      if (version->over() && !awaits_readmission(*version)) continue;
       for (const Stage& stage : version->spec->stages) {
         const auto wanted = blameless_stages_.find(key_of_name(stage.program));
-        if (wanted != blameless_stages_.end() && suspect_of(wanted->first, key) == nullptr)
+        if (wanted != blameless_stages_.end() && suspect_of(wanted->first, key) == nullptr &&
+            (!version->over() || awaits_the_program(*version, wanted->first)))
           wanted->second.push_back(&stage);
       }
     }
+  }
+
+  // It was revoked for a node on which the program has died, and has asked to come back.
+  [[nodiscard]] bool awaits_the_program(const Version& version, ProgramKey program) const {
+    if (!awaits_readmission(version)) return false;
+    const auto was_the_cause = [&](const Death& death) { return (*version.trouble)->part == node_part(death.node); };
+    return std::ranges::any_of(suspects_, [&](const auto& one) {
+      return one.second.program == program && std::ranges::any_of(one.second.deaths, was_the_cause);
+    });
   }
 
   // Null if no death of the program counts against the chain.
