@@ -122,6 +122,16 @@ class SetUpNetworks(BedTest):
         bed.build()
         self.assertCountEqual(settings().splitlines(), before.splitlines())
 
+    def test_n2190_a_second_run_works_on_a_card_that_the_plant_knows_by_an_alternative_name(self):
+        bed = self.build(three_servers())
+        before = bed.shell("edge-1", "ip -4 -brief address")
+        bed.shell("edge-1", "ip link property add dev eth1 altname enp3s0")
+        plant = three_servers()
+        next(link for link in plant["links"] if link["b"] == "edge-1")["b_port"] = "enp3s0"
+        self.write("plant.json", plant)
+        bed.build()
+        self.assertEqual(bed.shell("edge-1", "ip -4 -brief address"), before)
+
     def test_n2183_no_route_of_a_running_server_changes_for_a_moment_while_others_are_added(self):
         ends = [(edge(1), 1), (edge(2), 3), (edge(3), 3)]
         bed = self.build(ring(3, ends), pin="routes")

@@ -287,7 +287,9 @@ class Script {
     add("# Usage: interface CARD TREE MAC TYPE...");
     add("# Sets $name and $table. An interface of an earlier run keeps its number, in whatever order the cards come.");
     add("interface() {{");
-    add("  card=$1 tree=$2 mac=$3 n=0");
+    add("  # The plant may know the card by one of its alternative names.");
+    add(R"(  card=$(ip -oneline link show dev "$1" | grep -o '^[0-9]*: [^:@]*'))");
+    add("  card=${{card#* }} tree=$2 mac=$3 n=0");
     add("  shift 3");
     add(R"(  if found=$(ip -oneline link show | grep -o " hm[0-9]*t$tree@$card:"); then)");
     add("    n=${{found# hm}} n=${{n%%t*}}");
