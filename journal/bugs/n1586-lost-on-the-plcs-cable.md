@@ -16,3 +16,4 @@
 That costs up to 40 small packets in each silence, and none otherwise. To count such results as `unobserved` would have hidden the commoner case, a cable that is out.
 
 **What nobody knows.** Whether a result reached a device that answers no pings, or was lost in an outage of under 0.3 s. A device that drops its knocks with its pings looks like a cut cable.
+The agent sees the same in each pair of cases, so only a sink that says what its PLC has acknowledged could tell them apart. `LastStretchOfAResult.N1586Nor*` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `test_n1925_*` in `tests/devices/test_gige_source.py` failed before the fix. `Attached.N1925*` tests the agent's side.
 
-**Left.** A plain put names its first instant only 0.1 s ahead. A camera whose set-up takes longer than that still misses a frame or more, unless the change has a time.
+**Left.** A plain put names its first instant only 0.1 s ahead. A camera whose set-up takes longer than that still misses a frame or more, unless the change has a time. `OpenWords.N1925*` shows how short that notice is, and is expected to fail.

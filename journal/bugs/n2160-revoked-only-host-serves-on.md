@@ -6,6 +6,8 @@
 
 **Fix.** One that has only lost its controllers now [asks its neighbours](../asking-the-neighbours.md). They pass on nothing for a revoked key. So once they have shut it out, they answer by themselves that all of its devices may have another host.
 
-**Test.** `FurtherHost.N2160*`, and the tester's script.
+**A regression.** A neighbour that had lost the controllers, and so missed the renewal, still gave that answer. The renewed host then stopped with the controllers. A second tester found that, and only a neighbour that has a controller now answers.
+
+**Tests.** `FurtherHost.N2160*`, and the tester's script.
 
 **Left.** A host that is paused or cut off for over 10 s from the revocation on is no longer read by its neighbours, and gets no answer. Switch a revoked machine off.

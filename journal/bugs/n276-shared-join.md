@@ -12,4 +12,4 @@ marked as lacking inputs, and a grant whose results are worse than an older one'
 
 **Test.** `AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne` in `agent_test`, and the seed passes.
 
-**What is left.** If the torn grant has earlier slots on the same node, it still has the turn. I have not seen that keep a grant from starting.
+**What is left.** If the torn grant has earlier slots on the same node, it still has the turn. I have not seen that keep a grant from starting. `TornAndWhole.N276*` is expected to fail.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "feed/agent_view.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -263,31 +264,50 @@ TEST_P(RealJoins, AGrantThatLacksAnInputDoesNotStartOnTheResultsThatItShares) {
 }
 
 // As while a graph that has done without a camera gets that back.
-TEST_P(RealJoins, AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne) {
-  Install torn = install({.min_inputs = 1}, kEdge1);
-  Grant grant{0, kPeriod};
-  for (const HopIndex hop : {0, 2, 4, 7, 8}) {
-    const auto before = static_cast<HopIndex>(grant.hops.size() - 1);
-    grant.wiring.push_back(
-        {torn.holding.grant->wiring[hop].message, hop == 0 ? std::vector<HopIndex>() : std::vector{before}});
-    grant.hops.push_back(torn.holding.grant->hops[hop]);
+class TornAndWhole : public RealJoins {
+ protected:
+  // Leaves the join's calls of the last periods. The whole grant has its join so much later.
+  void run_both(std::int32_t later_slots) {
+    Install torn = install({.min_inputs = 1}, kEdge1);
+    Grant grant{0, kPeriod};
+    for (const HopIndex hop : {0, 2, 4, 7, 8}) {
+      const auto before = static_cast<HopIndex>(grant.hops.size() - 1);
+      grant.wiring.push_back(
+          {torn.holding.grant->wiring[hop].message, hop == 0 ? std::vector<HopIndex>() : std::vector{before}});
+      grant.hops.push_back(torn.holding.grant->hops[hop]);
+    }
+    grant.without = {kPlc};
+    bind_to_chain(grant, *torn.holding.spec);
+    torn.holding.phase = Phase::active;
+    torn.holding.grant = std::make_shared<Grant>(grant);
+    torn.path = feed::path_of(rig.plant(), grant);
+    rig.send(torn);
+    rig.run(10 * kPeriod);
+    Install whole = install({.min_inputs = 1}, kEdge1);
+    whole.holding.id = 3;
+    whole = changed(whole, [&](Grant& own, Spec&) { own.hops[4].runs[0].first += later_slots; });
+    rig.send(whole);
+    rig.run(20 * kPeriod);
+    carriers.calls.clear();
+    rig.run(20 * kPeriod);
+    std::erase_if(carriers.calls, [](const Carriers::Called& call) { return call.program.name != "p"; });
+    ASSERT_EQ(carriers.calls.size(), 20);
   }
-  grant.without = {kPlc};
-  bind_to_chain(grant, *torn.holding.spec);
-  torn.holding.phase = Phase::active;
-  torn.holding.grant = std::make_shared<Grant>(grant);
-  torn.path = feed::path_of(rig.plant(), grant);
-  rig.send(torn);
-  rig.run(10 * kPeriod);
-  Install whole = install({.min_inputs = 1}, kEdge1);
-  whole.holding.id = 3;
-  rig.send(whole);
-  rig.run(20 * kPeriod);
-  carriers.calls.clear();
-  rig.run(20 * kPeriod);
-  std::erase_if(carriers.calls, [](const Carriers::Called& call) { return call.program.name != "p"; });
-  EXPECT_EQ(carriers.calls.size(), 20);
-  EXPECT_THAT(carriers.calls, Each(testing::Field(&Carriers::Called::inputs, Each(Cause::none))));
+};
+INSTANTIATE_TEST_SUITE_P(Attached, TornAndWhole, testing::Values(true));
+
+TEST_P(TornAndWhole, AJoinThatTwoGrantsShareRunsOnTheInputsOfTheWholeOne) {
+  run_both(0);
+  EXPECT_THAT(carriers.calls,
+              testing::Each(testing::Field(&Carriers::Called::inputs, testing::Each(attachment::Cause::none))));
+}
+
+TEST_P(TornAndWhole, N276AlsoIfTheTornOneHasEarlierSlots) {
+  run_both(2);
+  const auto is_whole = [](const Carriers::Called& call) {
+    return std::ranges::count(call.inputs, attachment::Cause::none) == 2;
+  };
+  expected_failure("N276", std::ranges::all_of(carriers.calls, is_whole));
 }
 
 // The sink's agent has heard of no instant, so it expects nothing.

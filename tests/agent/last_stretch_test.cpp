@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known.h"
+
 namespace hollowmere::agent {
 namespace {
 
@@ -41,6 +43,14 @@ TEST_F(LastStretchOfAResult, N1586IsLostIfThePlcFallsSilent) {
 TEST_F(LastStretchOfAResult, IsOnTimeOnceALaterPingIsAnswered) {
   EXPECT_THAT(settle({150 * kMs, false}, 160 * kMs), is_one(Fate::on_time));
   EXPECT_THAT(settle({150 * kMs, true}, 500 * kMs), IsEmpty());
+}
+
+// The cable is out from 10 to 240 ms, which is too short to be taken for a silence.
+TEST_F(LastStretchOfAResult, N1586NorIsItOnTimeInAShortOutage) {
+  ASSERT_THAT(settle({0, false}, 240 * kMs), IsEmpty());
+  const std::vector<carrier::Outcome> counted = settle({250 * kMs, false}, 260 * kMs);
+  ASSERT_EQ(counted.size(), 1U);
+  expected_failure("N1586", counted[0].fate != Fate::on_time);
 }
 
 TEST_F(LastStretchOfAResult, IsOnTimeIfItsHostHasStalledAndSentNoPing) {

@@ -74,6 +74,17 @@ class FurtherHost : public ::testing::Test {
     plant.run(3 * kSecond);
     ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
   }
+  void revoke_only_host() {
+    plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+    // The simulation's sessions have no keys, so the one that it has left must not register again.
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    plant.controllers.group.start_all();
+    plant.run(2 * kSecond);
+    const std::string key(64, 'a');
+    const ledger::Register own{{edge_of(0)}, plant.record.tables().addresses[edge_of(0)], ledger::short_key(key), true};
+    ASSERT_FALSE(plant.ask(controller::Write{{own}}).refusal);
+    ASSERT_FALSE(plant.ask(controller::Write{{ledger::RevokeKey{{key, "host"}}}}).refusal);
+  }
   // Returns when that was.
   Micros bring_back_without_controllers() {
     const Micros from = plant.world.now();
@@ -136,19 +147,25 @@ TEST_F(FurtherHost, N1870SilencesOneThatLosesTheControllersAtThatMoment) {
 }
 
 TEST_F(FurtherHost, N2160AnOnlyOneFallsSilentWhenItIsShutOut) {
-  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
-  // The simulation's sessions have no keys, so the one that it has left must not register again.
-  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
-  plant.controllers.group.start_all();
-  plant.run(2 * kSecond);
-  const std::string key(64, 'a');
-  const ledger::Register own{{edge_of(0)}, plant.record.tables().addresses[edge_of(0)], ledger::short_key(key), true};
-  ASSERT_FALSE(plant.ask(controller::Write{{own}}).refusal);
-  ASSERT_FALSE(plant.ask(controller::Write{{ledger::RevokeKey{{key, "host"}}}}).refusal);
+  revoke_only_host();
   EXPECT_EQ(plant.hears("c", 2'500 * kMillisecond), Script::Words{"m"});
   EXPECT_GT(plant.agents.programs.log_of("c").heard.back().at, plant.world.now() - spec.deadline_us) << "it may renew";
   plant.run(kSecond);
   EXPECT_THAT(plant.hears("c", kSecond), ::testing::IsEmpty());
+}
+
+TEST_F(FurtherHost, N2160ButNotForANeighbourThatHasMissedItsRenewal) {
+  spec.readmit = true;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  revoke_only_host();
+  plant.run(3'200 * kMillisecond);
+  plant.breakdowns.heal();
+  plant.breakdowns.inflict(Kind::cut_management, further);
+  plant.run(7 * kSecond);
+  ASSERT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
+  for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+  plant.run(kSecond);
+  EXPECT_EQ(plant.hears("c", kSecond), Script::Words{"m"});
 }
 
 TEST_F(FurtherHost, N2050ARestoreThatBringsTheFormerOneBackServesNoCycleTwice) {

@@ -1,6 +1,7 @@
-// What a sink hears around a cancel or a retire.
+// What a sink hears around a cancel or a retire. A test that ends in `expected_failure` shows an open bug.
 
 #include "simulation/two_hosts.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -78,6 +79,28 @@ TEST(OpenWords, N1353AChainThatIsRetiredBeforeItsFirstFrameTellsOfNone) {
   const Programs::Log& log = plant.agents.programs.log_of("c");
   ASSERT_TRUE(log.sent.empty());
   EXPECT_THAT(log.heard, ::testing::IsEmpty());
+}
+
+TEST(OpenWords, N1353NorDoesARevokedOneTellOfCyclesWithoutAFrame) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  plant.admit(plant.line("c", "m"));
+  plant.breakdowns.inflict(Breakdowns::Kind::kill, edge_of(0));
+  plant.run(3 * kSecond);
+  ASSERT_EQ(plant.status("c")->state, State::revoked);
+  const Programs::Log& log = plant.agents.programs.log_of("c");
+  expected_failure("N1353", log.heard.back().instance_us <= log.sent.back().instance_us);
+}
+
+// Its source can begin to set it up only when the first instant has been named.
+TEST(OpenWords, N1925APlainPutLeavesASlowCameraTimeForItsSetUp) {
+  constexpr Micros kSetUp = 250 * kMillisecond;
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  ASSERT_FALSE(plant.put(plant.line("c", "m")).refusal);
+  const Micros put_us = plant.record.plant_now();
+  plant.run(kSecond);
+  expected_failure("N1925", plant.agents.programs.log_of("c").sent.at(0).instance_us >= put_us + kSetUp);
 }
 
 }  // namespace

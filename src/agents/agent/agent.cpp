@@ -336,10 +336,14 @@ class Agent::Parts final : private dataplane::Listener {
       configure();
       // The slice is no longer that of its bookmark.
       session.renew();
-    } else if (shut_out_addresses_.contains(std::string(from))) {
+      return;
+    }
+    // Without a controller this agent may have missed that a revoked key has been renewed.
+    if (!follows_ledger()) return;
+    if (shut_out_addresses_.contains(std::string(from))) {
       check->is_answer = true;
       host_checks_.pass_back(*check, output_.datagrams);
-    } else if (follows_ledger() && (feature_version_ >= protocol::kHostPactVersion || was_told_of_restore_) &&
+    } else if ((feature_version_ >= protocol::kHostPactVersion || was_told_of_restore_) &&
                !ways.contact_of(check->asker).is_revoked && host_checks_.may_pass_on(now_.local)) {
       session.send(std::move(*check));
     }
