@@ -196,6 +196,21 @@ TEST_P(PacedCameras, AlsoAfterADrainThatIsShorterThanThat) {
   EXPECT_GT(pause_between_cameras(), 2 * kLongPeriod);
 }
 
+TEST_P(PacedCameras, N2126WhichAtARateIsTwiceTheTimeBetweenItsFrames) {
+  const Timing& timing = plant.plant->timing();
+  Spec spec = heavy("old", 0, 2);
+  spec.rate = Rate::best(500, timing.slots(), timing.slot_us);
+  spec.period_us = spec.rate.period() * timing.slot_us;
+  spec.bytes = 700'000;
+  spec.deadline_us += static_cast<std::int32_t>(spec.rate.wait_us(spec.deadline_us));
+  ASSERT_FALSE(plant.put(spec).refusal);
+  ASSERT_TRUE(plant.world.run_until(10 * kSecond, [&] { return plant.status("old")->state == State::running; }));
+  replace_old_by_new();
+  plant.run(3 * kSecond);
+  EXPECT_THAT(plant.record.tables().freed_room,
+              ::testing::Contains(::testing::Pointee(::testing::Field(&ledger::FreedRoom::sender, camera_of(0)))));
+}
+
 TEST_P(PacedCameras, OneDoesNotWaitForItself) {
   plant.admit(heavy("old", 0, 2));
   ledger::Put put = plant.step(heavy("new", 0, 2));

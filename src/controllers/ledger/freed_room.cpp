@@ -13,7 +13,7 @@ namespace {
 
 // A source program waits two periods for its next turn, and then stops its camera. The rest also covers a GigE camera's
 // own lapse a second after its host's death, since the host has failed by then.
-Micros linger_us(const Holding& gone) { return 2 * gone.spec->period_us + 200 * kMillisecond; }
+Micros linger_us(const Holding& gone) { return 2 * Cycles(*gone.spec).length_us() + 200 * kMillisecond; }
 
 bool is_marked(const Tables& tables, const Grant& grant) {
   return grant.attached && tables.plant->has_segments() && !tables.programs->assumed;
