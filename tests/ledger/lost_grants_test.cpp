@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/ledger.h"
+#include "model/queues.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {
@@ -43,6 +44,20 @@ TEST_F(LostGrants, N2121OnlyAnAgentWhoseFramesCanReachItsSwitchesHoldsAGrantUp) 
   EXPECT_FALSE(waits_for(kEdgeC));
   layout.links.push_back({"trunk", kSwitch, kOtherSwitch, 1'000, 1, 125'000});
   EXPECT_TRUE(waits_for(kEdgeC));
+}
+
+TEST_F(LostGrants, N2127ANewPlaceOfAnArmedSpecDoesNotWait) {
+  Tables tables = genesis(std::make_shared<const Plant>(layout), 1);
+  tables.inherited = {kEdgeB};
+  tables.set_health(node_part(kEdgeB), {});
+  Grant grant = *grant_on(kEdgeA);
+  grant.attached = true;
+  const Holding holding{.grant = std::make_shared<const Grant>(grant)};
+  Version version{.is_held = true, .is_candidate = true};
+  EXPECT_TRUE(must_await_room(tables, Queues(*tables.plant), version, holding));
+  version.is_held = false;
+  version.from_us = kSecond;
+  EXPECT_FALSE(must_await_room(tables, Queues(*tables.plant), version, holding));
 }
 
 TEST_F(LostGrants, N2122ANodeThatNoLongerHasAnAgentHoldsNoneUp) {

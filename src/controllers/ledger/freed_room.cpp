@@ -135,7 +135,9 @@ void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
 bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding) {
   if (!is_marked(tables, *holding.grant)) return false;
   // Such a grant would not start, and a chain must be able to leave a bad place, or the very nodes that are not heard.
-  const bool is_a_move = (version.has_run || holding.repairs) && version.state != State::displaced &&
+  // An armed spec gets the frames whatever happens.
+  const bool is_armed = version.is_candidate && !version.is_held && version.from_us != 0;
+  const bool is_a_move = (version.has_run || holding.repairs || is_armed) && version.state != State::displaced &&
                          holding.phase == Phase::installing && !holding.is_reported;
   return (!is_a_move && may_meet_lost_grants(tables, *holding.grant)) ||
          needs_freed_room(tables, booked, *holding.grant);
