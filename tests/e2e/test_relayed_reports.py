@@ -1,6 +1,7 @@
 """Agents that have lost the controllers report their silent links through their neighbours."""
 import json
 import time
+from pathlib import Path
 
 import harness
 from harness import wait_for
@@ -40,7 +41,9 @@ class RelayedReports(harness.TestCase):
         self.assertEqual(self.cluster.get("/v1/nodes/edge-1")["condition"], "unreachable")
 
     def test_nor_by_a_controller_that_has_restarted_since(self):
-        time.sleep(1.5)  # it saves new keys once a second
+        time.sleep(1)  # for each agent to have given its key
+        notes, heard = Path(self.cluster.controller(0)["data_dir"]) / "notes", time.time()
+        wait_for(lambda: notes.exists() and notes.stat().st_mtime > heard + 1, "the keys to be saved")
         for node in ("sw-1", "edge-1"):
             self.tell(node, "cut")
         self.cluster.kill(self.cluster.controller(0))
