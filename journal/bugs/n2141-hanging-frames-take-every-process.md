@@ -9,6 +9,8 @@
 **Fix.** A frame that is overdue in a process counts as a death for as long as it stays there (`may_hang_too_many` in `carrier/calls.cpp`). So a chain's frames get no third process, no second one while they are on probation, and not the last one of a fallback's or a standby's copy.
 That holds on such copies, and on those that another chain calls. Processes that hang one after another count as so many deaths.
 
+**Wrong guess.** A frame first counted for 2 s unless it was answered, and seed 12 of the simulation lost frames after a hang had ended. It now counts only while its process is reported as stuck, and not once a process has been added.
+
 **Not chosen.** To withhold frames after the first would stop a chain for a second whenever one process stalls.
 
 **Tests.** `HangingFrames` in `tests/agent/shared_process_test.cpp`.

@@ -7,8 +7,10 @@
 
 **Cause.** A copy counted as left though the suspect's frames were on their way to it.
 
-**Fix.** A copy on which the suspect has a grant or a fallback is not among those that are left (`copies_to_bar` in `health/judge_deaths.cpp`).
+**Fix.** A copy on which the suspect has a grant or a fallback is not among those that are left, for 1.2 s or two periods after a death (`copies_to_bar` in `health/judge_deaths.cpp`).
 
 **Tests.** `ACopyOnWhichTheSuspectStillRunsIsNotLeftToTheOthers` and the next in `tests/health/deaths_test.cpp`.
 
-**Cost.** For 30 s after a crash by chance, a chain gets no new fallback on the only copy that it does not use yet, and is not drained to it, if other chains need that copy.
+**A regression.** The rule first had no end. A second tester, also a model, crashed one process and let the other fail every frame, and the chain stayed there for good beside a sound copy.
+
+**Cost.** After a crash by chance, a chain waits that long for the only copy that it does not use yet, if other chains need that copy.

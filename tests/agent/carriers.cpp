@@ -38,6 +38,8 @@ class Carriers::Machine final : public carrier::Host {
         core.on_programs({.done = {answers_.begin()->second}}, now);
       for (; !overruns_.empty() && overruns_.begin()->first <= now; overruns_.erase(overruns_.begin()))
         core.on_programs({.overruns = {overruns_.begin()->second}}, now);
+      for (; !stuck_.empty() && stuck_.begin()->first <= now; stuck_.erase(stuck_.begin()))
+        core.on_programs({.unanswered = {{stuck_.begin()->second}}}, now);
     } while (core.step(now));
     core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
@@ -84,6 +86,8 @@ class Carriers::Machine final : public carrier::Host {
     if (at > micros(turn.finish_by)) {
       done = {.tag = turn.tag, .cause = Cause::overran, .is_at_work = true};
       overruns_.emplace(at, attachment::Overrun{turn.tag, Duration(answer.after_us)});
+      const Micros stuck_at = micros(turn.finish_by + timers::kFailingAfter);
+      if (answer.gets_stuck && at > stuck_at) stuck_.emplace(stuck_at, turn.tag);
     } else if (answer.cause != Cause::none) {
       done.output = {};
     } else if (turn.stage == 0) {
@@ -114,6 +118,7 @@ class Carriers::Machine final : public carrier::Host {
   std::string address_;
   std::multimap<Micros, attachment::Done> answers_;
   std::multimap<Micros, attachment::Overrun> overruns_;
+  std::multimap<Micros, std::uint64_t> stuck_;  // tags
   std::vector<attachment::Taken> taken_;
 
  public:

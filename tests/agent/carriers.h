@@ -21,6 +21,7 @@ class Carriers {
     attachment::Cause cause = attachment::Cause::none;
     bool dies = false;
     bool finds_no_process = false;  // in time
+    bool gets_stuck = false;        // its process is reported as such, if it is far overdue
   };
   struct Called {
     attachment::Program program;

@@ -103,6 +103,9 @@ TEST_F(Knocks, KeepADeviceThatLimitsPingsWellUntilItDies) {
   run(6 * kEvery, kNone);
   EXPECT_EQ(report().state, protocol::LinkState::silent);
   EXPECT_EQ(report().since_us, death);
+  run(2 * kSecond, kNone);
+  run(15 * kSecond, {20, 1});
+  EXPECT_LE(report().state, protocol::LinkState::starting);
 }
 
 // N1620. Other hosts' pings use up most of what it answers.

@@ -205,8 +205,8 @@ class HangingFrames : public SharedProcess {
     if (!is_standby) admit(attached({.id = 2, .generation = 2, .chain = "second", .release_us = 250, .bytes = 100}));
     carriers.set_processes(kEdge1, kModel, processes);
     carriers.answer = [this, hangs, hang_us](const Carriers::Called& call) {
-      return Carriers::Answer{call.program.role == Role::stage && call.chain == "first" && ++calls_ <= hangs ? hang_us
-                                                                                                             : 0};
+      const bool is_hung = call.program.role == Role::stage && call.chain == "first" && ++calls_ <= hangs;
+      return Carriers::Answer{.after_us = is_hung ? hang_us : 0, .gets_stuck = true};
     };
     rig.run(span);
     return calls_;

@@ -182,6 +182,10 @@ TEST_F(Deaths, ACopyOnWhichTheSuspectStillRunsIsNotLeftToTheOthers) {
   die(kEdgeA, {"c"}, true);
   restart(kEdgeA);
   EXPECT_THAT(barred("c"), ElementsAre(kEdgeB));
+  // No further process has died, so the chain may leave a copy that only fails.
+  now += 1'300 * kMillisecond;
+  rule();
+  EXPECT_THAT(barred("c"), IsEmpty());
 }
 
 // N2144. It would otherwise get a fallback there.

@@ -272,6 +272,18 @@ TEST_F(KilledModel, ThatCrashesByChanceCostsAChainWithAStandbyNoFrame) {
   EXPECT_FALSE(plant.status("c")->standby_missing);
 }
 
+// N2148. The picture reaches both copies at once.
+TEST_F(KilledModel, ThatCrashesOnOnePictureCostsAChainWithAStandbyOnlyThat) {
+  start({0, 1}, 2, Protection::none, true);
+  Spec second = plant.line("second", "m", 2);
+  second.stages[0].on = {edge_of(0)};
+  plant.admit(second);
+  std::tie(kills, crashes) = std::pair(2, true);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(kills, 0);
+  EXPECT_EQ(misses_of(plant), 1);
+}
+
 // N1830
 TEST_F(KilledModel, OnASharedFallbackLeavesItsChainTheLastProcess) {
   start({0, 1}, 2, Protection::edge);

@@ -105,6 +105,21 @@ TEST(OneSwitch, NorDoesAHostThatIsHeardAloneByAFaultOfItsOwn) {
   }
 }
 
+// N2149
+TEST(OneSwitch, NorByARestartOfItsAgent) {
+  for (const Micros after : {Micros{0}, 2 * kSecond}) {
+    Script plant(1, one_switch(4, {server(0), server(2)}));
+    plant.run(2 * kSecond);
+    for (const std::uint32_t number : {1, 2, 3}) plant.breakdowns.inflict(Kind::cut_management, server(number));
+    plant.run(after);
+    Agents::Host& host = plant.agents.host_of(server(0));
+    plant.agents.kill(host, true);
+    plant.agents.start(host);
+    const auto is_condemned = [&] { return is_silent(plant.record.tables().health[node_part(server(2))].condition); };
+    EXPECT_FALSE(plant.world.run_until(4 * kSecond, is_condemned)) << after;
+  }
+}
+
 // N1602
 TEST(OneSwitch, ARepairLeavesAServerThatHasDiedWithBothItsWitnesses) {
   Script plant(1, one_switch(5, {server(3)}));

@@ -148,7 +148,12 @@ void DeviceWatch::take(Stretch& stretch, const Echo& echo, Micros round_trip_us,
   stretch.answered_local = echo.sent_local;
   if (lost > 0) stretch.resumed_local = echo.sent_local;
   stretch.sent_since_an_answer = 0;
-  has_news_ |= std::exchange(stretch.silent_since_local, std::nullopt).has_value();
+  if (std::exchange(stretch.silent_since_local, std::nullopt)) {
+    has_news_ = true;
+    // An outage says nothing of what the cable loses while it works.
+    stretch.lost_knock.reset();
+    stretch.open_knocks.clear();
+  }
   const bool is_slow = round_trip_us > kSlowRoundTrip;
   stretch.slow_in_a_row = is_slow ? std::min(stretch.slow_in_a_row + 1, kSlowToDegrade) : 0;
   stretch.answers_in_a_row = lost > 0 || is_slow ? 0 : std::min(stretch.answers_in_a_row + 1, kAnswersForTrust);

@@ -285,6 +285,9 @@ bool Calls::may_hang_too_many(Call& call, const Moment& now) {
     const auto found = calls_.find(tag);
     if (found == calls_.end() || found->second.grip == Grip::none) return true;
     const Call& earlier = found->second;
+    // A process that still has it is reported as stuck by then.
+    if (!earlier.is_stuck && now.plant > earlier.finish_us + micros(timers::kFailingAfter + 2 * timers::kTick))
+      return true;
     if (earlier.frames() != call.frames()) return false;
     taken += earlier.grip != Grip::hangs ? 1 : 0;
     overdue += earlier.grip != Grip::in_hand ? 1 : 0;
@@ -597,6 +600,10 @@ void Calls::on_presence(const attachment::Presence& presence) {
   track_record_.forget_sickness(presence.program);
   slow_frames_.forget(presence.program);
   shortage_.forget(presence.program);
+  // Somebody is replacing its processes.
+  if (const auto crew = crews_.find(presence.program);
+      crew != crews_.end() && presence.processes > crew->second.processes)
+    crew->second.lone_calls.clear();
   presence.processes == 0 ? void(crews_.erase(presence.program))
                           : void(crews_[presence.program].processes = presence.processes);
 }

@@ -143,11 +143,11 @@ class Calls {
     Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
     Micros called_us = 0;
     Micros finish_us = 0;
-    bool is_on_trial = false;      // a failure is then put down to the new spec, and not to the program
-    bool is_on_probation = false;  // see Quarantine
-    bool is_stuck = false;         // it has been reported as such
-    bool is_slow_suspect = false;  // it is the only frame of its batch that SlowFrames suspects
-    bool is_on_a_spare = false;  // a fallback, a standby or a second copy: its frames reach another node too
+    bool is_on_trial = false;             // a failure is then put down to the new spec, and not to the program
+    bool is_on_probation = false;         // see Quarantine
+    bool is_stuck = false;                // it has been reported as such
+    bool is_slow_suspect = false;         // it is the only frame of its batch that SlowFrames suspects
+    bool is_on_a_spare = false;           // a fallback, a standby or a second copy: its frames reach another node too
     bool follows_an_overdue_one = false;  // an earlier one of these frames had a process when it was called
     Grip grip = Grip::none;
     bool finds_it_sick = false;  // it is a new spec's, and the program overran before it had that spec's frames

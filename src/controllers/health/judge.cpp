@@ -388,7 +388,9 @@ class Evaluation {
 
   // The stretch's host is heard, and no keep-alive at all arrives there, though its pings have been answered since. So
   // neither its cable nor its clock is why it misses the others. When a cable is back, a ping may be first to cross it.
-  [[nodiscard]] bool is_of_the_last_host(const KnownWay& stretch) const {
+  // Agents without a controller cannot learn a new process's key, so the keep-alives must have stopped with
+  // `last_word`, and not with a restart of the host.
+  [[nodiscard]] bool is_of_the_last_host(const KnownWay& stretch, PlantTime last_word) const {
     const NodeIndex host = stretch.ends[plant_.is_hosted(stretch.ends[0]) ? 1 : 0];
     const Testimony& own = evidence_.of(host);
     const WayWord& pings = passive_->words.of(stretch);
@@ -397,8 +399,11 @@ class Evaluation {
     return std::ranges::all_of(passive_->words.ways().on(node_part(host)), [&](const KnownWay* way) {
       if (way->is_stretch || way->settled_uses == 0) return true;
       const LinkReport* report = report_on(evidence_, *way, host);
-      return report != nullptr && report->state == LinkState::silent && report->loss_ppm == protocol::kAllLostPpm &&
-             pings.said - plant_time(report->since_us) >= timers::kDownAfter;
+      if (report == nullptr || report->state != LinkState::silent || report->loss_ppm != protocol::kAllLostPpm)
+        return false;
+      const PlantTime since = plant_time(report->since_us);
+      return pings.said - since >= timers::kDownAfter && since < last_word + timers::kOverdueAfter &&
+             since > plant_time(own.restarted_us) + timers::kLease + timers::kNewcomerGrace;
     });
   }
 
@@ -406,7 +411,7 @@ class Evaluation {
   // its keep-alives is not enough, since its own cable or clock may be all that is wrong, or was until a moment ago.
   [[nodiscard]] bool is_on_a_switch_that_works(NodeIndex node) const {
     const auto works = [&](const KnownWay* way) {
-      if (way->is_stretch) return is_of_the_last_host(*way);
+      if (way->is_stretch) return is_of_the_last_host(*way, evidence_.of(node).sent());
       return is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes();
     };
     return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {

@@ -190,8 +190,14 @@ bool is_only_its_trial(const Suspect& suspect, const Chain* chain) {
   return was_aborted || ledger::endangers_old_spec(suspect, *chain, chain->leading());
 }
 
+bool may_kill_again(const Suspect& suspect, const Chain* chain, PlantTime now) {
+  const Duration two_periods(chain != nullptr ? 2 * Cycles(*chain->spec).length_us() : 0);
+  return now - plant_time(std::ranges::max(suspect.deaths, {}, &Death::at_us).at_us) <
+         std::max<Duration>(timers::kHungAfter + timers::kFailingAfter, two_periods);
+}
+
 std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeIndex> copies, const Usage& usage,
-                                     absl::FunctionRef<bool(NodeIndex)> is_usable) {
+                                     absl::FunctionRef<bool(NodeIndex)> is_usable, PlantTime now) {
   const std::vector<Death>& deaths = suspect.deaths;
   const bool has_had_all_tries = deaths.size() >= kMostKilledCopies;
   const bool is_blamed =
@@ -206,9 +212,10 @@ std::vector<NodeIndex> copies_to_bar(const Suspect& suspect, std::vector<NodeInd
   if (left.size() > 1) std::erase_if(left, [&](NodeIndex node) { return !usage.is_needed_on(suspect.program, node); });
   const auto of_others = usage.nodes_of(suspect, false);
   const auto own = usage.nodes_of(suspect, true);
-  // If its frames are deadly, the copies that they reach already are as good as gone.
+  // The copies that its frames reach already are as good as gone, until those have had the time to kill again.
   const auto is_own = [&](NodeIndex node) { return own.contains(node); };
-  const bool has_one_beyond = std::ssize(left) - std::ranges::count_if(left, is_own) == 1;
+  const bool has_one_beyond = may_kill_again(suspect, usage.chain_of(suspect), now) &&
+                              std::ssize(left) - std::ranges::count_if(left, is_own) == 1;
   const auto is_open = [&](NodeIndex node) {
     const auto death = std::ranges::find(deaths, node, &Death::node);
     const bool is_last = copies.size() == 1 || left == std::vector{node} ||
@@ -253,7 +260,7 @@ std::vector<Suspect> judge_deaths(const ledger::Tables& tables, const Evidence& 
     }
     if (suspect.deaths.empty()) continue;
     suspect.barred =
-        copies_to_bar(suspect, ready_copies(*tables.programs, verdicts, suspect.program), usage, is_usable);
+        copies_to_bar(suspect, ready_copies(*tables.programs, verdicts, suspect.program), usage, is_usable, now);
     const Suspect* known = tables.programs->suspect(suspect.program, suspect.chain);
     if (known == nullptr || *known != suspect) judged.push_back(suspect);
   }
