@@ -24,8 +24,8 @@ A refusal or a failed trial leaves the chain as it was. We had first left that t
 
 **Cost.** The chain then needs a second server, so on a plant with two it stops with either. Its later specs must have time for the copy.
 
-**What is left.** With one server, or a loop that has no time for another machine, the chain runs on and loses its state with its host. The sink is told. The last of those tests shows it, and is marked as expected to fail.
-A state outlasts its machine only if another has it before the sink hears the result, and there it has no other, or no time.
+**What is left.** With one server, a loop that has no time for another machine, or no room for the new grant beside the old, the chain runs on and loses its state with its host. The sink is told. The last of those tests shows it, and is marked as expected to fail.
+A state outlasts its machine only if another has it before the sink hears the result, so the first two cannot be mended. For the third, its owner can add the copy with `interrupt`.
 
 | Way around that | Against |
 |---|---|

@@ -15,7 +15,10 @@
 Until the version rises, all keys go by position. So an upgraded keeper now matches the stages itself, when it first sends states back for another spec, and moves each state to its stage's new key. It does the same at an abort.
 The stages' agents and the controllers may be of either release.
 
-**Test.** `Keepers.N1875*`.
+A tester then cut that agent's power across the switch, and the witnesses' states were taken for the new spec's. The keeper now tells from the time of their last return which spec they are of.
+That needs the old spec's grant, which stays until the commit.
+
+**Tests.** `KeepersInAnUpgrade.N1875*`.
 
 **Cost.** During an upgrade the keeper saves the marks of its stages with their states.
 

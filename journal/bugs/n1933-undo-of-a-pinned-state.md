@@ -6,7 +6,7 @@
 
 **Cause.** To the ledger the undo was a new spec whose state one failure would lose ([N1331](n1331-both-copies-on-one-machine.md)).
 
-**Fix.** The ledger records the sinks for which a chain has run so (`ChainRecord::sinks_without_copy`). The chain may go back to such a spec until it is retired, or has had a copy. If a copy fits, the leader then adds it.
+**Fix.** The ledger records the sinks for which a chain has run so (`ChainRecord::sinks_without_copy`). The chain may go back to such a spec until it is retired ([N2093](n2093-no-way-back-after-a-late-copy.md)). If a copy fits, the leader then adds it.
 
 **What failed before.** The exception once went by the list of witnesses, which let new chains through too ([N1932](n1932-retired-chain-passes-the-guard.md)).
 

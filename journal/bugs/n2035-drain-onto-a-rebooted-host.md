@@ -13,7 +13,9 @@ An agent names no era on its disk until plant time has passed all that it can ha
 
 **Not chosen.** The leader's term would do as a name, but the machine that reboots may be the leader's. An exact time at an orderly stop would not cover a loss of power.
 
-**Test.** `Blackout.N2035*`.
+A tester found that the first time saved after an upgrade could lack its era, which brought the wait back for 15 s. That first one now waits for the name.
+
+**Tests.** `Blackout.N2035*` and `FirstTimeMark.N2035*`.
 
 **Cost.** A new field in the controllers' clock readings, in the heartbeats of an agent without a controller, and in the agent's file.
 

@@ -80,36 +80,90 @@ class Keepers : public ::testing::Test {
   std::vector<protocol::Testimony> asked;
 };
 
-TEST_F(Keepers, N1875GiveEachStageItsOwnStateThoughTheLedgerHasNoNamesYet) {
-  service.feature_version = kStateRecordsVersion - 1;
-  const auto list = [&](const char* first, const char* second) {
+// The ledger has no names yet, so each stage's key is that of its position.
+class KeepersInAnUpgrade : public Keepers {
+ protected:
+  KeepersInAnUpgrade() {
+    service.feature_version = kStateRecordsVersion - 1;
+    list({"left", "right"});
+  }
+
+  void list(const std::vector<std::string>& names) {
     Spec spec = *holding_with_state().spec;
-    spec.stages = {spec.stages[0], spec.stages[0], spec.stages[0]};
-    std::tie(spec.stages[0].name, spec.stages[1].name) = std::pair(first, second);
-    for (Stage& stage : std::span(spec.stages).first(2)) stage.from = {sent_by(spec.source)};
-    spec.stages[2].from = {made_by(0), made_by(1)};
-    spec.stages[2].state_bytes = 0;
+    Stage tracker = spec.stages[0];
+    Stage join = tracker;
+    join.state_bytes = 0;
+    tracker.from = {sent_by(spec.source)};
+    spec.stages.clear();
+    for (const std::string& name : names) {
+      join.from.push_back(made_by(spec.stages.size()));
+      spec.stages.emplace_back(tracker).name = name;
+    }
+    spec.stages.push_back(join);
     holding.spec = hollowmere::testing::share(spec);
-    std::ignore = keeper ? keeper->to_return(holding, now) : attachment::Buffer();
-  };
-  const auto results = [&](std::uint64_t first_parent, std::uint64_t second_parent) {
-    return StageStates{{.key = state_key(holding, 0), .name = first_parent + 10, .parent = first_parent},
-                       {.key = state_key(holding, 1), .name = second_parent + 20, .parent = second_parent}};
-  };
-  list("left", "right");
-  start_process(kSecond);
-  list("left", "right");
-  keeper->keep(holding, results(0, 0), Content::frame);
-  start_process();
-  holding.is_candidate = true;
-  list("right", "left");
-  EXPECT_TRUE(keeper->continues(holding, results(20, 10)));
+  }
+  void run(const std::vector<std::string>& names) {
+    list(names);
+    std::ignore = keeper->to_return(holding, now);
+  }
+  // One for each stage. The first turns leave 10 and 20.
+  [[nodiscard]] StageStates made_from(const std::vector<std::uint64_t>& parents) const {
+    StageStates states;
+    for (const std::uint64_t parent : parents) {
+      const std::size_t stage = states.size();
+      states.push_back({.key = state_key(holding, stage), .name = parent + 10 * (stage + 1), .parent = parent});
+    }
+    return states;
+  }
+  void make_first_states() {
+    start_process(kSecond);
+    run({"left", "right"});
+    keeper->keep(holding, made_from({0, 0}), Content::frame);
+    start_process();
+    holding.is_candidate = true;
+  }
+};
+
+TEST_F(KeepersInAnUpgrade, N1875GiveEachStageItsOwnState) {
+  make_first_states();
+  run({"right", "left"});
+  EXPECT_TRUE(keeper->continues(holding, made_from({20, 10})));
   // The upgrade is finished, and the change is then aborted.
   service.feature_version = kStateRecordsVersion;
-  list("right", "left");
+  run({"right", "left"});
   holding.is_candidate = false;
-  list("left", "right");
-  EXPECT_TRUE(keeper->continues(holding, results(10, 20)));
+  run({"left", "right"});
+  EXPECT_TRUE(keeper->continues(holding, made_from({10, 20})));
+}
+
+TEST_F(KeepersInAnUpgrade, N2094KeepAStateThatTheSpecOnTrialLeavesOut) {
+  make_first_states();
+  run({"right"});
+  EXPECT_TRUE(keeper->continues(holding, made_from({20})));
+  start_process();
+  run({"right"});
+  holding.is_candidate = false;
+  run({"left", "right"});
+  EXPECT_TRUE(keeper->continues(holding, made_from({10, 20})));
+}
+
+TEST_F(KeepersInAnUpgrade, N1875KnowOfWhichSpecTheWitnessesStatesAre) {
+  holding.state_witnesses.erase(holding.state_witnesses.begin());
+  for (const bool has_switched : {false, true}) {
+    shelf.clear();
+    list({"left", "right"});
+    holding.from_us = kSecond;
+    start_process();
+    list({"right", "left"});
+    holding.from_us = 15 * kSecond;
+    keeper->note_grant(holding, 10 * kSecond, {now, now});
+    protocol::Testimony testimony = asked.back();
+    testimony.answer = encode(Recollection{(has_switched ? 16 : 14) * kSecond, made_from({0, 0})});
+    questions.hear(testimony, now);
+    wait(0);
+    run({"right", "left"});
+    EXPECT_TRUE(keeper->continues(holding, has_switched ? made_from({10, 20}) : made_from({20, 10})));
+  }
 }
 
 TEST_F(Keepers, N1752KeepTheOldStateThroughAnyNumberOfTrialsThatSkip) {

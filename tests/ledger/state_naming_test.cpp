@@ -149,6 +149,20 @@ TEST_F(StateNaming, N1875AlsoIfItsTimeComesBeforeTheUpgradeIsFinished) {
   expected_failure("N1875", put({{"b", 2}, {"a", 1}}).at(0) == first[1]);
 }
 
+TEST_F(StateNaming, N2092GivesEachTimedSpecItsOwnAtAnotherSink) {
+  admit({{"a", 1}});
+  chain.state = State::running;
+  const auto set_for_later = [&](const char* program, Revision generation) {
+    Spec spec = graph_of({{"a", 1, program}});
+    ++spec.sink;
+    Draft draft(chain);
+    draft.timed = Candidate{.version = Version{.spec = share(spec), .generation = generation}};
+    note_state_names(tables, &chain, draft);
+    return identities_in(draft.state_names, spec).at(0);
+  };
+  EXPECT_NE(set_for_later("tracker", 5), set_for_later("other", 6));
+}
+
 TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {
   Spec timed = graph_of({{"a", 2}});
   ++timed.sink;

@@ -259,6 +259,23 @@ TEST_P(PinnedTrackerOfAnOlderRelease, N2036IsSafeFromTheMomentOfThatCommit) {
   expect_it_outlasts_a_loss_of_power();
 }
 
+// The old grant has then drained before the commit.
+TEST_P(PinnedTrackerOfAnOlderRelease, N2036AlsoIfItIsReleasedLateInItsPeriod) {
+  spec.deadline_us = spec.period_us;
+  spec.release_us = spec.period_us * 9 / 10;
+  ASSERT_NO_FATAL_FAILURE(upgrade());
+  for (int steps = 0; steps < 5'000 && !has_committed_copy(); ++steps) plant.run(kMillisecond);
+  ASSERT_TRUE(has_committed_copy());
+  expect_it_outlasts_a_loss_of_power();
+}
+
+TEST_P(PinnedTrackerOfAnOlderRelease, N2095HoldsNoMoreRoomWhileItsLineStandsStill) {
+  ASSERT_NO_FATAL_FAILURE(upgrade());
+  plant.stop_line(camera_of(0));
+  plant.run(6 * kSecond);
+  expected_failure("N2095", plant.status("strip")->grants.size() == 1);
+}
+
 TEST_P(PinnedTrackerOfAnOlderRelease, N1933CanGoBackToItsSpecThoughNoCopyFits) {
   ASSERT_NO_FATAL_FAILURE(upgrade_with_no_time_for_a_copy());
   EXPECT_EQ(plant.hears("strip", 3 * kSecond), Script::Words{"track0"});
@@ -271,6 +288,17 @@ TEST_P(PinnedTrackerOfAnOlderRelease, N1933CanGoBackToItsSpecThoughNoCopyFits) {
   ASSERT_FALSE(plant.retire("strip").refusal);
   plant.run(2 * kSecond);
   EXPECT_TRUE(plant.put(spec).refusal) << "N1932";
+}
+
+TEST_P(PinnedTrackerOfAnOlderRelease, N2093AlsoAfterAnotherOfItsSpecsHasGotOne) {
+  ASSERT_NO_FATAL_FAILURE(upgrade_with_no_time_for_a_copy());
+  Spec quick = spec;
+  quick.stages[1].wcet_us = 1'000;
+  expect_commit(interrupt(with_copy(quick).value()));
+  ASSERT_TRUE(has_committed_copy());
+  expect_commit(interrupt(spec));
+  EXPECT_FALSE(has_committed_copy());
+  EXPECT_EQ(plant.hears("strip", kSecond), Script::Words{"track0"});
 }
 
 TEST_P(PinnedTrackerOfAnOlderRelease, N1331KeepsItsStateThoughNoCopyFits) {

@@ -166,6 +166,22 @@ TEST_P(TimedStates, N2086ATimedSpecFindsNoOldStateAtAFormerSink) {
   EXPECT_EQ(beginnings(), 3);
 }
 
+TEST_P(TimedStates, N2092NorOneThatAnAbortedSpecHasLeftThere) {
+  Spec tracked = spec;
+  spec.stages.pop_back();
+  start(spec);
+  tracked.sink = plc_of(1);
+  set_for_later(tracked, 9 * kSecond);
+  tracked.params = R"({"try":1})";
+  const ChangeId early = begin_open_trial(tracked);
+  plant.run(2 * kSecond);
+  ASSERT_EQ(beginnings(), 1);
+  plant.cancel(early);
+  plant.run(9 * kSecond);
+  ASSERT_EQ(plant.status("strip")->spec->sink, plc_of(1));
+  EXPECT_EQ(beginnings(), 2);
+}
+
 TEST_P(TimedStates, N2089ARenamedStageIsNotTakenForTheTimedSpecsStageOfThatName) {
   const auto with_trackers = [&](const std::vector<std::string>& names) {
     Spec graph = spec;

@@ -23,7 +23,8 @@ Micros TimeMarks::reached_us(const Time& now) const {
 }
 
 std::optional<TimeMark> TimeMarks::next(const Time& now) {
-  if (is_waited_for(reached_us(now), now)) return std::nullopt;
+  // A first one without an era would pass for one of an earlier era.
+  if (is_waited_for(reached_us(now), now) || (!last_ && now.era == 0)) return std::nullopt;
   if (last_ && last_->cluster == now.cluster && !is_of_era(*last_, now)) {
     // Time has gone back under this process, or under the one before it.
     if (is_waited_for(last_->plant_us, now)) return std::nullopt;

@@ -1,17 +1,28 @@
 #include "carrier/keeper.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "model/state.h"
 #include "model/state_names.h"
 #include "model/timers.h"
+#include "simulator/physics.h"
 
 namespace hollowmere::carrier {
 namespace {
 
 // A notice may be lost, and after a spec without state no return makes up for that.
 constexpr int kTimesToTellAnEnding = 8;
+
+// The spec's stages with state, with their keys as identities.
+StateNames places_in(const protocol::HoldingView& holding) {
+  StateNames places = states_of(*holding.spec);
+  const std::vector<std::size_t> stages = stages_with_state(*holding.spec);
+  for (std::size_t index = 0; index < stages.size(); ++index)
+    places.states[index].identity = state_key(holding, stages[index]);
+  return places;
+}
 
 }  // namespace
 
@@ -74,6 +85,7 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
     head_.newest_grant = 0;
     if (had_states_before) {
       inquest_.emplace(holding, sink_, *questions_, now);
+      places_from_.clear();
     } else {
       // Those of the life before are still needed for its last frames.
       take_over(is_other_life && !inquest_ ? kept_ : StageStates());
@@ -81,6 +93,11 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   }
   const auto recorded = std::ranges::find(holding.state_claims, sink_, &StateClaim::sink);
   if (inquest_ && recorded != holding.state_claims.end()) inquest_->note_endings(recorded->endings);
+  if (inquest_ && !holding.is_held && holding.state_identities.empty() &&
+      is_state_return(*holding.spec, sent_by(sink_))) {
+    const Micros first_us = Cycles(*holding.spec).first_release(holding.grant->release_us, holding.from_us);
+    places_from_[first_us + delay_of(*holding.spec, sent_by(sink_))] = places_in(holding);
+  }
   head_.newest_grant = std::max({head_.newest_grant, holding.id, holding.served_grant});
   save();
 }
@@ -112,7 +129,10 @@ Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& mess
   if (!inquest_) return kNever;
   std::optional<StageStates> states = inquest_->verdict(now);
   if (!states) return now.plant + protocol::kAskWitnessEvery;
+  const auto later = places_from_.upper_bound(inquest_->returned_us());
   take_over(std::move(*states));
+  if (later != places_from_.begin() && service_->feature_version < kStateRecordsVersion)
+    head_.places = std::prev(later)->second;
   save();
   return kNever;
 }
@@ -122,6 +142,7 @@ void Keeper::take_over(StageStates states) {
   head_.untold_reset_us = head_.first_untold_us = std::nullopt;
   head_.last_return.reset();
   head_.places.reset();
+  head_.parked = {};
   kept_ = std::move(states);
   note_beginnings(kept_);
   inquest_.reset();
@@ -187,30 +208,34 @@ void Keeper::recount_cycles(const Spec& spec, Micros release_us) {
 void Keeper::follow_stages(const protocol::HoldingView& holding) {
   const bool goes_by_position = service_->feature_version != 0 && service_->feature_version < kStateRecordsVersion;
   if ((!goes_by_position && !head_.places) || holding.stateful_since_us != head_.life) return;
-  StateNames places = states_of(*holding.spec);
-  const std::vector<std::size_t> stages = stages_with_state(*holding.spec);
-  for (std::size_t index = 0; index < stages.size(); ++index)
-    places.states[index].identity = state_key(holding, stages[index]);
-  const bool has_other_stages = head_.places && places != *head_.places;
-  if (has_other_stages) {
-    const std::vector<const NamedState*> earlier = predecessors_of(places, {&*head_.places, 1});
-    StageStates moved;
-    for (std::size_t index = 0; index < earlier.size(); ++index) {
-      if (const StageState* state = earlier[index] != nullptr ? find_state(kept_, earlier[index]->identity) : nullptr)
-        moved.emplace_back(*state).key = places.states[index].identity;
-    }
-    for (std::size_t index = 0; index < earlier.size(); ++index) {
-      if (earlier[index] == nullptr) continue;
-      std::erase_if(kept_, [&](const StageState& state) {
-        return state.key == earlier[index]->identity || state.key == places.states[index].identity;
-      });
-    }
-    kept_.insert(kept_.begin(), moved.begin(), moved.end());
-  }
+  StateNames places = places_in(holding);
+  const bool is_new = places != head_.places;
+  if (is_new && head_.places) move_states_to(places);
   // An abort may take them back after the upgrade.
-  const bool is_new = has_other_stages || !head_.places;
   head_.places = goes_by_position || holding.is_candidate ? std::optional(std::move(places)) : std::nullopt;
   if (is_new) save();
+}
+
+// A state whose key another takes is parked, since only a result ends it.
+void Keeper::move_states_to(const StateNames& places) {
+  const std::array known{*head_.places, std::exchange(head_.parked, {})};
+  const std::vector<const NamedState*> earlier = predecessors_of(places, known);
+  for (StageState& state : kept_) {
+    const auto has_its_key = [&](const NamedState* one) { return one != nullptr && one->identity == state.key; };
+    if (const auto next = std::ranges::find_if(earlier, has_its_key); next != earlier.end()) {
+      state.key = places.states[next - earlier.begin()].identity;
+      continue;
+    }
+    const auto taker = std::ranges::find(places.states, state.key, &NamedState::identity);
+    const bool is_in_the_way = taker != places.states.end() && earlier[taker - places.states.begin()] != nullptr;
+    const std::uint64_t key =
+        std::exchange(state.key, is_in_the_way ? simulator::mix(state.key) + state.name : state.key);
+    for (const StateNames& names : known) {
+      const auto own = std::ranges::find(names.states, key, &NamedState::identity);
+      if (own != names.states.end() && (is_in_the_way || taker == places.states.end()))
+        head_.parked.states.emplace_back(*own).identity = state.key;
+    }
+  }
 }
 
 attachment::Buffer Keeper::to_return(const protocol::HoldingView& holding, Micros release_us) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "carrier/host.h"
@@ -79,8 +80,9 @@ class Keeper {
     std::optional<LastReturn> last_return;
     std::vector<StateEnding> unrecorded;  // of which the ledger has yet to hear
     std::optional<StateNames> places;     // during an upgrade: the last spec's stages, with their keys as identities
+    StateNames parked;                    // and the stages of earlier specs whose states it still has
     TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7,
-         next_claim = 8, unrecorded = 9, places = 10);
+         next_claim = 8, unrecorded = 9, places = 10, parked = 11);
   };
   // What the last grant has said of the ledger.
   struct Known {
@@ -96,6 +98,7 @@ class Keeper {
   // These are the newest states.
   void take_over(StageStates states);
   void follow_stages(const protocol::HoldingView& holding);
+  void move_states_to(const StateNames& places);
   void recount_cycles(const Spec& spec, Micros release_us);
   void save();
   void note_beginnings(const StageStates& states);
@@ -112,7 +115,8 @@ class Keeper {
   StageStates kept_;
   std::optional<Known> known_;
   std::optional<Inquest> inquest_;
-  protocol::Testimony claim_;  // that asks for `next_claim`
+  std::map<Micros, StateNames> places_from_;  // of the specs that it has seen meanwhile, by their first returns
+  protocol::Testimony claim_;                 // that asks for `next_claim`
   Micros next_claim_local_ = 0;
   Micros next_due_us_ = -kNever;
   Micros last_turn_due_us_ = -kNever;  // the latest deadline of a frame for which it has sent states back

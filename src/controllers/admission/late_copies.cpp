@@ -38,7 +38,8 @@ std::optional<Write> LateCopies::next(const ledger::Ledger& ledger, Micros plant
     has_work_ = true;
     if (put || !is_at_rest(ledger, *chain, plant_now) || !lack_of_a_witness(tables, nullptr, *chain->spec)) return;
     const auto tried = tried_us_.find(chain->id());
-    if (tried != tried_us_.end() && plant_now < tried->second + kRestAfterRefusal) return;
+    if (tried != tried_us_.end() && tried->second >= chain->changed_us && plant_now < tried->second + kRestAfterRefusal)
+      return;
     if (SpecPtr spec = witnessed_by_copy(tables, *chain->spec)) put = {std::move(spec), chain->revision};
   });
   if (!put) return std::nullopt;

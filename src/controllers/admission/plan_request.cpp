@@ -315,6 +315,23 @@ Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progres
   return attempt.finish(placed && !request.dry_run && !progress.abandoned);
 }
 
+Grants plan_as_given(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
+  std::vector<ledger::Step>& steps = request.decide.steps;
+  const auto any_could_free_room = [&](bool as_edit) {
+    return request.decide.changeover && std::ranges::any_of(steps, [&](const ledger::Step& step) {
+             const auto* put = std::get_if<ledger::Put>(&step);
+             return put != nullptr && could_free_room(*put, request.present[&step - steps.data()]) &&
+                    (!as_edit || !put->keeps.empty());
+           });
+  };
+  if (!any_could_free_room(false)) return plan_steps(planner, request, progress, false);
+  const std::vector<ledger::Step> as_given = steps;
+  Grants booked = plan_steps(planner, request, progress, false);
+  if (ledger::first_refused(request.decide) == nullptr || !any_could_free_room(true)) return booked;
+  steps = as_given;
+  return plan_steps(planner, request, progress, true);
+}
+
 }  // namespace
 
 absl::flat_hash_map<std::string_view, Grants> reusable_by_chain(const Request& request) {
@@ -380,19 +397,21 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
 
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
   std::vector<ledger::Step>& steps = request.decide.steps;
-  const auto any_could_free_room = [&](bool as_edit) {
-    return request.decide.changeover && std::ranges::any_of(steps, [&](const ledger::Step& step) {
-             const auto* put = std::get_if<ledger::Put>(&step);
-             return put != nullptr && could_free_room(*put, request.present[&step - steps.data()]) &&
-                    (!as_edit || !put->keeps.empty());
-           });
-  };
-  if (!any_could_free_room(false)) return plan_steps(planner, request, progress, false);
-  const std::vector<ledger::Step> as_given = steps;
-  Grants booked = plan_steps(planner, request, progress, false);
-  if (ledger::first_refused(request.decide) == nullptr || !any_could_free_room(true)) return booked;
-  steps = as_given;
-  return plan_steps(planner, request, progress, true);
+  for (;;) {
+    Grants booked = plan_as_given(planner, request, progress);
+    bool has_other_specs = false;
+    for (std::size_t index = 0; index < steps.size(); ++index) {
+      if (auto* put = std::get_if<ledger::Put>(&steps[index]))
+        has_other_specs |= give_up_impossible_copy(*put, request.present[index].get());
+    }
+    if (!has_other_specs) return booked;
+    for (ledger::Step& step : steps) {
+      auto* put = std::get_if<ledger::Put>(&step);
+      if (put == nullptr) continue;
+      put->refusal.reset();
+      if (!std::exchange(put->keeps, {}).empty()) put->grants.clear();
+    }
+  }
 }
 
 void note_draining(planner::Planner& planner, Request& request, job_pool::Progress& progress) {

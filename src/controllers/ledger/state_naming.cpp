@@ -71,8 +71,8 @@ void end_states_of_former_sinks(const Draft& chain, std::span<StateNames> former
   }
 }
 
-// Likewise, a timed spec must not find what the chain has left at a sink since that spec was set. The last frames
-// to that sink still need their states' identities.
+// Likewise, a timed spec must not find what the chain has left at a sink since that spec was set. Each commit and
+// each abort gives another `spec_revision`. The last frames to that sink still need their states' identities.
 void rename_states_left_behind(const Draft& chain, std::span<StateNames> in_use) {
   if (chain.immediate || chain.committed.state != State::running || !chain.timed || !chain.timed->version) return;
   const StateNames* timed = find_names(in_use, states_of(*chain.timed->version->spec));
@@ -82,7 +82,8 @@ void rename_states_left_behind(const Draft& chain, std::span<StateNames> in_use)
       return std::ranges::count(sinks_of(*holding.spec), state.sink, &Sink::node) > 0;
     };
     if (std::ranges::none_of(chain.committed.grants, has_its_sink))
-      state.identity = key_of_name(fmt::format("{}\n{}\nlater", chain.committed.generation, index));
+      state.identity = key_of_name(
+          fmt::format("{}\n{}\n{}", chain.timed->version->generation, chain.committed.spec_revision, index));
     ++index;
   }
 }

@@ -89,10 +89,12 @@ bool passes_all_keepers(const Holding& holding) {
 }
 
 // The keeper's own host loses its memory with the keeper's, so it must not count as a witness for longer than it has
-// to. That is until the last frame of a spec that has been replaced, and whose sources have confirmed it.
+// to. That is until the last frame of a spec that gives way to another, once its sources have confirmed that end. An
+// abort takes the end away again.
 Micros last_due_of(const Tables& tables, const Version& version, const Holding& holding, const StateWitness& witness) {
-  if (tables.feature_version < kStateRecordsVersion || holding.phase != Phase::draining ||
-      holding.generation == version.generation || holding.stopped_us == kNever ||
+  const bool gives_way = holding.phase == Phase::draining ? holding.generation != version.generation
+                                                          : version.until_us != 0 && holding.stopped_us != 0;
+  if (tables.feature_version < kStateRecordsVersion || !gives_way || holding.stopped_us == kNever ||
       !keeps_states_of(*tables.plant, witness.sink, witness.node))
     return kNever;
   const Cycles cycles(*holding.spec);
@@ -206,8 +208,6 @@ void note_sinks_without_copy(const Tables& tables, const Chain* before, Draft& c
       tables.feature_version < kStateRecordsVersion)
     return;
   chain.sinks_without_copy = sinks_without_copy(*tables.plant, *before);
-  std::erase_if(chain.sinks_without_copy,
-                [&](NodeIndex sink) { return copy_before(*chain.committed.spec, sink).has_value(); });
 }
 
 RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec) {
@@ -314,7 +314,9 @@ void note_statefulness(const Tables& tables, Draft& chain) {
 void note_witnesses(const Tables& tables, Draft& chain) {
   if (chain.stateful_since_us == 0) return;
   std::vector<StateWitness>& witnesses = chain.state_witnesses;
-  std::erase_if(witnesses, [&](const StateWitness& witness) { return witness.since_us > tables.time_us; });
+  std::erase_if(witnesses, [&](const StateWitness& witness) {
+    return witness.since_us > tables.time_us && witness.until_us == kNever;
+  });
   for (StateWitness& witness : witnesses) witness.until_us = std::min(witness.until_us, tables.time_us);
   for (const Version* version : chain.all_versions()) {
     if (version->state == State::retired) continue;
