@@ -13,3 +13,6 @@
 **Test.** `Changes.N2180…` in `tests/agent/changes_test.cpp`. The simulation's accounts match frames with their specs by the period that programs were told, so they now compare it with the spec's cycle.
 
 **Cost.** A program of a chain with `rate_hz` sees another `period_us` than before.
+
+**What it caused.** The GigE source now stops its camera two frames after its last turn, and the ledger kept the camera's room for only two booked periods. That is mended too.
+A tester also read that the OPC UA sink can overlook a gap of exactly one frame, since the period is rounded up. That is not reproduced, and not mended.
