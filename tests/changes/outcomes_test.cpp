@@ -280,6 +280,22 @@ TEST_F(Changes, N2103TheOldSpecDoesNotWaitForAnInterruptionThatHasFailed) {
   EXPECT_FALSE(waits());
 }
 
+TEST_F(Changes, N2105ARetiredChainGetsItsRoomBackFromOneThatReturnsToItsOldSpec) {
+  const auto interrupting = [](Put put) { return put.interrupt = true, put; };
+  run_on("b", kEdgeB);
+  const ChangeId swap = ask({Retire{"b"}, interrupting(put_of("a", "v1", kEdgeB))});
+  ASSERT_TRUE(ledger.find_change(swap)->interrupts);
+  switch_on_stopped_lines();
+  find("a", Check::stage, Finding::failed);
+  EXPECT_TRUE(ledger.apply(request({put_of("b", "v3", kEdgeB), put_of("a", "v0")})).again);
+  ASSERT_FALSE(ledger.apply(request({put_of("b", "v3", kEdgeB), interrupting(put_of("a", "v0"))})).again);
+  for (const char* line : kLines) obey(ledger, line);
+  pass(kSecond);
+  EXPECT_EQ(state(swap), ChangeState::aborted);
+  EXPECT_EQ(model_of(*chain("a")), "v0");
+  for (const char* line : kLines) EXPECT_EQ(chain(line)->state, State::running);
+}
+
 TEST_F(Changes, N1815AChangeSaysWhetherAnOperatorHasEndedIt) {
   const auto by_hand = [&](Command command) {
     command.author = std::make_shared<const Author>(Author{"admin", "the line is off"});

@@ -178,6 +178,14 @@ std::vector<GrantPtr> reusable_by(const Decide& decide, const Wishes& wishes, bo
   // A retire ends its chain's timed change only once it cannot be taken back.
   const bool is_final = decide.changeover && !can_fail_later(decide, wishes);
   for (const Wish& wish : wishes) {
+    // A chain that goes back to its committed spec needs no room, but another may need that of the spec which it
+    // leaves.
+    if (interrupts && decide.changeover && wish.supersedes && !wish.is_met && needs_no_plan(decide, wish) &&
+        wish.put->interrupt) {
+      for (const Holding& holding : wish.chain->grants) {
+        if (holding.is_candidate && !wish.chain->is_upcoming(holding)) grants.push_back(holding.grant);
+      }
+    }
     if (!wish.chain || wish.readmits || (wish.is_met && !wish.supersedes) ||
         (wish.put != nullptr ? !gets_new_grants(decide, wish) || wish.is_paired : !decide.changeover))
       continue;
