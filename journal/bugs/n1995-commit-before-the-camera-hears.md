@@ -10,4 +10,4 @@
 
 **Not chosen.** To move the new duty afterwards would come too late for counts that have been shown.
 
-**Test.** `TracedSeeds.N1995*` was marked before.
+**Test.** `TracedSeeds.N1995*` was marked before. The simulation's rule for the earliest end of a duty knew of a late switch only in a trial, and refused two seeds. It now has the same bound for a duty that outlasts the commit.

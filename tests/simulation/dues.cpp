@@ -21,6 +21,12 @@ Micros earliest_end(const Chain& before, const Chain& after) {
           std::min(end_us, after.changed_us - std::max(latest_deadline_us(*old.spec), latest_deadline_us(unedited)));
   }
   if (before.timed && before.next().is_armed) end_us = std::min(end_us, before.next().at.plant_us);
+  // After an early commit the former duty ends just as it would have in the trial.
+  if (const Version& committed = before.committed();
+      before.duty->generation < committed.generation && committed.has_frames) {
+    const bool is_due = after.duty && after.duty->generation == committed.generation;
+    end_us = std::min(end_us, is_due ? Cycles(*after.duty).after(after.duty->from_us, -1) : committed.from_us);
+  }
   if (next == nullptr || next->has_switched || next->from_us == 0) return end_us;
   // If the sources have switched late, the old spec was due until then.
   const bool hands_over = next->version && after.duty && after.duty->generation == next->version->generation;
