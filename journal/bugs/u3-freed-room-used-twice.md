@@ -50,5 +50,5 @@ An agent of 0.5.0 stops marking for that time.
 |---|---|
 | Two agents have both failed, and still hear each other. | No rule can end it. To the controllers they look like two dead agents, whose room must be given away. To themselves it looks as if all controllers and their other neighbours had died, and then their chain must keep its marks. |
 | An agent first ran after the backup, and hears no controller after the restore. | The backup has no trace of it. If its node is in the backup's plant, it looks like a machine that was never installed, for which nothing may wait. It stops marking 0.75 s after its receiver has got a table without its way. `EvenForAnAgentThatIsNewerThanTheBackup` is marked as expected to fail. |
-| After a restore, a running chain is drained, moved or given a fallback. | Making those wait was tried, and [stopped chains](n2124-no-move-after-a-restore.md). |
+| After a restore, a running chain is drained, moved or given a fallback. | Making those wait was tried, and [stopped chains](n2124-no-move-after-a-restore.md). `LostGrants.TheMoveOfARunningChainIsNotMarkedBesideThem` is marked. |
 | After a restore, one agent comes back with a grant that the lost history had taken from it as failed, while another is still not heard. | It takes the grant for one that it has run all along. Nothing was tried. |

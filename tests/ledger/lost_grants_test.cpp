@@ -6,6 +6,7 @@
 
 #include "ledger/ledger.h"
 #include "model/queues.h"
+#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {
@@ -58,6 +59,18 @@ TEST_F(LostGrants, N2127ANewPlaceOfAnArmedSpecDoesNotWait) {
   version.is_held = false;
   version.from_us = kSecond;
   EXPECT_FALSE(must_await_room(tables, Queues(*tables.plant), version, holding));
+}
+
+TEST_F(LostGrants, TheMoveOfARunningChainIsNotMarkedBesideThem) {
+  Tables tables = genesis(std::make_shared<const Plant>(layout), 1);
+  tables.inherited = {kEdgeB};
+  tables.set_health(node_part(kEdgeB), {});
+  Grant grant = *grant_on(kEdgeA);
+  grant.attached = true;
+  const Holding holding{.grant = std::make_shared<const Grant>(grant)};
+  ASSERT_TRUE(may_meet_lost_grants(tables, grant));
+  const Version version{.state = State::running, .has_run = true};
+  expected_failure("U3", must_await_room(tables, Queues(*tables.plant), version, holding));
 }
 
 TEST_F(LostGrants, N2122ANodeThatNoLongerHasAnAgentHoldsNoneUp) {
