@@ -183,6 +183,18 @@ TEST_F(SharedProcess, SlowFramesAreWithheldForACameraThatSkipsMostPeriodsUntilIt
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 
+TEST_F(SharedProcess, RareOverrunsWithholdNothing) {
+  admit_two(5, 5);
+  leave_one_process();
+  for (int round = 0; round < 20; ++round) {
+    run_us["first"] = 30 * kMillisecond;
+    rig.run(kPeriod);
+    run_us["first"] = 0;
+    rig.run(50 * kPeriod);
+  }
+  EXPECT_THAT(carriers.heard, testing::Each(testing::Field(&Carriers::Heard::cause, testing::Ne(Cause::failed))));
+}
+
 TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {
   admit_two(5, 5);
   leave_one_process();

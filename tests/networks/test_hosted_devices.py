@@ -67,9 +67,10 @@ class PingSocket(BedTest):
         bed.shell("edge-1", "echo 0 0 > /proc/sys/net/ipv4/ping_group_range")
         self.await_trust(1)
 
-    def admit_from_plc(self, cluster, name):
+    def admit_from_plc(self, cluster, name, **fields):
         cluster.cli("apply", "-f", "-", given=json.dumps(
-            {"id": name, "source": "plc", "sink": "plc", "deadline_us": 90_000, "bytes": 1_000, "stages": []}))
+            {"id": name, "source": "plc", "sink": "plc", "deadline_us": 90_000, "bytes": 1_000, "stages": [],
+             **fields}))
 
     def limit_pings(self, bed, rate):
         bed.shell("plc", "nft 'table ip guard { chain in { type filter hook input priority 0; "
@@ -99,14 +100,16 @@ class PingSocket(BedTest):
         cluster.kill("edge-1")
         cluster.start_agent("edge-1", "--data-dir", self.folder / "edge-1")
         harness.wait_for((self.folder / "edge-1/watched-devices").exists, "the host to save that it watches the PLC")
+        self.admit_from_plc(cluster, "c", readmit=True)
         cluster.kill("edge-1")
         bed.cut("to-plc")
         cluster.start_agent("edge-1", "--data-dir", self.folder / "edge-1")
-        time.sleep(1.5)  # for the verdict on the host's own absence to end
+        time.sleep(1.5)  # for any verdict on the host's own absence to end
         harness.wait_for(lambda: [cluster.get(f"/v1/nodes/{node}")["condition"] for node in ("edge-1", "plc")]
                          == ["healthy", "failed"], "the PLC to be missed")
+        harness.wait_for(lambda: cluster.get("/v1/chains/c")["state"] == "revoked", "its chain to be revoked")
         bed.restore("to-plc")
-        harness.wait_for(lambda: cluster.get("/v1/nodes/plc")["condition"] == "healthy", "its answers to count")
+        harness.wait_for(lambda: cluster.get("/v1/chains/c")["state"] == "running", "its chain to come back")
 
     def test_n1619_pings_that_wait_for_dead_devices_hold_up_no_others(self):
         dead = [f"far-{number}" for number in range(8)]
