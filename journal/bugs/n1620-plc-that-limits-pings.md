@@ -19,3 +19,5 @@
 **Still open.** If the device has two hosts, one may get all of its answers. The other then misses it after 1.2 s, which revokes a chain whose program is only there.
 
 **What nobody can know.** A device that limits pings and also ignores port 7 looks dead for as long as a verdict may take.
+
+A tester measured one more cost, in one run: a cable that lost 9% was `degraded` after 7 and 19 s, where it had taken 6 s.

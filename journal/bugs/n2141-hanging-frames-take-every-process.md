@@ -17,4 +17,4 @@ That holds on such copies, and on those that another chain calls. Processes that
 
 **Cost.** While two processes overrun on a chain's frames, a third does not get the next.
 
-**What is left.** A frame is overdue only when it could no longer meet its deadline. If that leaves several periods, as many processes of the first copy hang. A batch's frames are not counted, since any of them may be the cause.
+**What is left.** A frame is overdue only when it could no longer meet its deadline. If that leaves several periods, as many processes of each copy hang. To count a frame sooner on a fallback's or a standby's copy was tried, and a tester showed that it cost every other frame within a node's declared jitter. A batch's frames are not counted, since any of them may be the cause.

@@ -166,7 +166,7 @@ TEST_F(SharedProcess, OneSlowFrameAfterACameraIsMendedBringsNoHoldBack) {
 
 // N2146
 TEST_F(SharedProcess, SlowFramesAreWithheldForACameraThatSkipsMostPeriodsUntilItsLineStops) {
-  admit_two(1, 9);
+  admit_two(5, 5);
   leave_one_process();
   run_us["first"] = 350 * kMillisecond;
   int served = 0;

@@ -280,7 +280,6 @@ bool Calls::may_hang_too_many(Call& call, const Moment& now) {
     crew.shared_until_us = std::max(crew.shared_until_us, latest_next_frame_us(now.plant, call.between_frames_us()));
   std::size_t taken = 0;  // of the processes that count as ready
   std::size_t overdue = 0;
-  bool is_one_late = false;
   std::erase_if(crew.lone_calls, [&](std::uint64_t tag) {
     const auto found = calls_.find(tag);
     if (found == calls_.end() || found->second.grip == Grip::none) return true;
@@ -291,14 +290,12 @@ bool Calls::may_hang_too_many(Call& call, const Moment& now) {
     if (earlier.frames() != call.frames()) return false;
     taken += earlier.grip != Grip::hangs ? 1 : 0;
     overdue += earlier.grip != Grip::in_hand ? 1 : 0;
-    is_one_late |= now.plant > earlier.called_us + earlier.owed_us() + micros(timers::kTick);
     return false;
   });
   call.follows_an_overdue_one = overdue > 0;
   if (taken >= crew.processes || (now.plant > crew.shared_until_us && !call.is_on_a_spare)) return false;
   const bool takes_the_last = taken + 1 == crew.processes;
-  return overdue >= (call.is_on_probation ? 1U : 2U) ||
-         ((is_one_late || overdue > 0) && takes_the_last && call.is_on_a_spare);
+  return overdue >= (call.is_on_probation ? 1U : 2U) || (overdue > 0 && takes_the_last && call.is_on_a_spare);
 }
 
 void Calls::call(const Flow& flow, const attachment::Program& program, const Message& message,
