@@ -6,8 +6,8 @@
 
 **Cause.** The ledger tested a switch for harm only if the old spec had a place. But a state outlasts a revocation.
 
-**Fix.** A timed spec is tested against a revoked spec that has made states, and so is a put against its chain's timed spec.
+**Fix.** A timed spec is tested against any committed spec that is not retired, and so is a put against its chain's timed spec. We first did so only for one that had made states, and a tester then set the change before the first frame.
 
-**Test.** `TimedStates.N2091*`.
+**Tests.** `TimedStates.N2091*`.
 
 **Left.** Without a grant the old phase is not known, so frames that overtake at that switch are not foreseen.

@@ -222,6 +222,18 @@ TEST_P(TimedStates, N2091ASmallerLimitNeedsInterruptThoughItsChainIsRevokedForNo
   set_for_later(spec, 3'600 * kSecond);
 }
 
+TEST_P(TimedStates, N2091OrHasYetToRun) {
+  const ledger::Put first = plant.step(spec);
+  plant.set_program("strip", camera_of(0), {0});
+  ASSERT_FALSE(plant.ask(controller::Write{{ledger::Decide{{first}}}}).refusal);
+  plant.run(kSecond);
+  ASSERT_TRUE(heard().empty());
+  spec.stages[1].state_bytes /= 2;
+  const RefusalPtr refusal = plant.changeover({plant.step(spec)}, plant.instant_in(3'600 * kSecond)).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->reason, Reason::needs_interrupt);
+}
+
 TEST_P(TimedStates, N2084TheWayBackToAnEarlierPhaseLosesNoFrame) {
   spec.release_us = 0;
   start(spec);

@@ -272,9 +272,8 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
   }
   const Tables& tables = ledger.tables();
   const Version& old = chain->committed();
-  // A revoked chain's states live on, and it may run again by that time.
-  const bool has_states = (is_timed && old.state == State::revoked && chain->served_grant != 0) ||
-                          (is_worth_keeping(old) && has_place(old));
+  // One that is revoked, or has yet to run, may have states by that time.
+  const bool has_states = is_timed || (is_worth_keeping(old) && has_place(old));
   if (RefusalPtr harm = has_states ? harm_of_switch(tables, old, *put->spec) : nullptr) return harm;
   if (is_timed) {
     const Candidate* open = chain->immediate();
