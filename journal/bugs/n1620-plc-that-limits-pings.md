@@ -16,7 +16,7 @@
 
 **Cost.** Such a device gets up to 20 knocks a second from each host, for good. Behind a firewall that refuses in its place, a dead device fails after 1.25 s instead of 0.9 s, or after 10 s if it limited pings, and lost pings do not show a lossy cable beyond that firewall.
 
-**Still open.** If the device has two hosts, one may get all of its answers. The other then misses it after 1.2 s, which revokes a chain whose program is only there.
+**Still open.** If the device has two hosts, one may get all of its answers. The other then misses it after 1.2 s, which revokes a chain whose program is only there. `Knocks.CoverTheFirstSuchGapToo` is marked as expected to fail.
 
 **What nobody can know.** A device that limits pings and also ignores port 7 looks dead for as long as a verdict may take.
 

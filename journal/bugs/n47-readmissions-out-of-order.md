@@ -13,3 +13,4 @@ passed 256 chains.
 
 **Cost and limits.** Always starting over would starve the last chains on a busy plant. So with more than 512 waiting, the order can still
 slip.
+`Storm.SoItDoesIfHundredsAwaitReadmission` is marked as expected to fail.

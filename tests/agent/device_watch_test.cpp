@@ -4,6 +4,7 @@
 
 #include "dataplane/simulated.h"
 #include "model/probes.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -117,6 +118,12 @@ TEST_F(Knocks, CoverLongerGapsOnceADeviceIsKnownToLimitPings) {
   EXPECT_LE(worst, protocol::LinkState::starting);
   run(11 * kSecond, kOnlyKnocks);
   EXPECT_EQ(report().state, protocol::LinkState::silent);
+}
+
+TEST_F(Knocks, CoverTheFirstSuchGapToo) {
+  run(3 * kSecond, kAll);
+  run(3 * kSecond, {60, 1});
+  expected_failure("N1620", worst != protocol::LinkState::silent);
 }
 
 TEST_F(Knocks, ExcuseNoCableThatLosesThemToo) {

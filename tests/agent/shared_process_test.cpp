@@ -4,6 +4,7 @@
 
 #include "carrier/process_shortage.h"
 #include "model/seats.h"
+#include "support/known.h"
 #include "works.h"
 
 namespace hollowmere::agent {
@@ -136,6 +137,20 @@ TEST_F(SharedProcess, SlowFramesBetweenQuickOnesAreWithheldToo) {
   };
   rig.run(5 * kSecond);
   EXPECT_GT(results_in(5 * kSecond)["second"], 0.9);
+}
+
+TEST_F(SharedProcess, SoAreThoseWithFiveQuickOnesBetween) {
+  admit_two(9, 1);
+  leave_one_process();
+  int frames = 0;
+  carriers.answer = [&, plain = carriers.answer](const Carriers::Called& call) {
+    const Carriers::Answer answer = plain(call);
+    if (call.program.role == Role::stage && call.chain == "first" && !answer.finds_no_process)
+      run_us["first"] = ++frames % 6 == 0 ? 100 * kMillisecond : 0;
+    return answer;
+  };
+  rig.run(3 * kSecond);
+  expected_failure("N1638", results_in(2 * kSecond)["second"] > 0.9);
 }
 
 TEST_F(SharedProcess, PausesOfTheProgramThatLieApartCostOnlyTheirOwnFrames) {

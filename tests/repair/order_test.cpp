@@ -396,6 +396,41 @@ TEST_F(Storm, RoomThatOpensInTheMiddleOfTheRetriesGoesToTheHighestPriority) {
   EXPECT_EQ(state(id_of(0)), State::admitted);
 }
 
+// More chains wait than one round takes, and the room opens between two rounds.
+TEST_F(Storm, SoItDoesIfHundredsAwaitReadmission) {
+  Spec brief = spec_of("brief", {kEdgeA});
+  brief.stages[0].wcet_us = brief.period_us;
+  run(brief);
+  for (int number = 0; number < 530; ++number) {
+    Spec spec = spec_of(id_of(number), {kWide, kEdgeA}, number == 0 ? 9 : 0);
+    std::tie(spec.readmit, spec.bytes, spec.stages[0].wcet_us) = std::tuple(true, 100, 1'000);
+    run(spec);
+  }
+  judge_and_mend(kWide, Condition::failed);
+  ASSERT_EQ(state(id_of(0)), State::revoked);
+  run(spec_of("other", {kEdgeC}));
+  Spec second = spec_of("second", {kEdgeD, kEdgeC}, 9);
+  second.readmit = true;
+  run(second);
+  judge_and_mend(kEdgeD, Condition::failed);
+  Spec first = spec_of("first", {kEdgeB}, 9);
+  first.readmit = true;
+  run(first);
+  judge_and_mend(kEdgeB, Condition::failed);
+  judge(kEdgeB, Condition::healthy);
+  ASSERT_TRUE(leader.plan());
+  // The return of a part lets the sweep start over once.
+  retire("other");
+  leader.commit();
+  ASSERT_TRUE(leader.plan());
+  retire("brief");
+  leader.mend();
+  ASSERT_NE(state("second"), State::revoked);
+  const std::vector<ChainPtr> all = ledger.tables().sorted_chains();
+  ASSERT_GT(std::ranges::count(all, State::admitted, &Chain::state), 2);
+  expected_failure("N47", state(id_of(0)) != State::revoked);
+}
+
 class OutOfTouch : public Order {
  protected:
   OutOfTouch() {
