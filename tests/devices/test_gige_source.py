@@ -380,7 +380,7 @@ class GigeSource(bench.Bench):
 
     def test_n1580_n1594_a_long_packet_delay_loses_no_picture_and_is_rounded_up(self):
         self.run_chain("--set", "AcquisitionFrameRate=0.5 GevSCPSPacketSize=9000 Width=256 Height=256", size=66_000,
-                       plant={**hosted_plant(1_000_000), "mtu": 9000}, quirks=["--ticks=997"], deadline_us=2_000_000)
+                       plant={**hosted_plant(1_250_000), "mtu": 9000}, quirks=["--ticks=997"], deadline_us=2_000_000)
         booked = self.cluster.get("/v1/chains/c/explain")["grants"][0]["hops"][0]["packet_delay_ns"]
         self.assertGreater(booked, 100_000_000)
         with self.subTest("N1594"):
