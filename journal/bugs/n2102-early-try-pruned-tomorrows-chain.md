@@ -9,3 +9,5 @@
 **Fix.** Only a retire counts.
 
 **Test.** `test_n2102_*` in `tests/e2e/test_pruning.py` failed without the fix.
+
+**A changed test.** `test_an_undo_sets_the_timed_changes_again_that_were_ended` relied on this bug to end a waiting chain. Its file now retires that chain by name, and its checks are the same.

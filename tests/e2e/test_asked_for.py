@@ -254,7 +254,9 @@ class Undo(Commands):
         tomorrow = [on_line("moves", 2000), on_line("early", 2000), on_line("begins"), on_line("begins-early")]
         self.apply(tomorrow, "--prune", "-l", "line=4", "--at", "+12h")
         before = self.wishes()
-        self.apply([tomorrow[1], tomorrow[3]], "--prune", "-l", "line=4", *self.undo)
+        # A prune spares a waiting chain while the rest of its changeover stands (N2102), so the file retires it.
+        today = [tomorrow[1], tomorrow[3], {"op": "retire", "id": "begins"}]
+        self.apply(today, "--prune", "-l", "line=4", *self.undo)
         # Only the retired chains have left it. A put of the timed spec takes none out (N1524).
         [rest] = self.cluster.get("/v1/changeovers")["changeovers"]
         self.assertEqual([sorted(rest[key]) for key in ("add", "move", "retire")], [[], ["begins-early", "early"], []])
