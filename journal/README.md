@@ -25,9 +25,12 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [containment](containment.md): a failed check costs one request.
 - [sink-leases](sink-leases.md): a word to a sink is good only until the next host may have begun.
 - [undo-holds-what-was-done](undo-holds-what-was-done.md): an undo file holds what its run did, and not what it asked.
+- [kept-specs](kept-specs.md): a timed change knows the specs that it keeps.
+- [asking-the-neighbours](asking-the-neighbours.md): a host without a controller learns of its successor.
 - [seeds-keep-their-scenes](seeds-keep-their-scenes.md): a change of the product draws no other faults.
 - [second-reading-for-0.6.0](second-reading-for-0.6.0.md): verdicts on the tests that the fixes changed.
-- [second-reading-of-later-fixes](second-reading-of-later-fixes.md): the same for later fixes. Four changes are weaker.
+- [second-reading-of-later-fixes](second-reading-of-later-fixes.md): the same for later fixes. Four changes were weaker.
+- [second-reading-of-the-last-fixes](second-reading-of-the-last-fixes.md): the same for the last fixes.
 - [agents-at-the-door](agents-at-the-door.md): each message is checked once.
 
 ## Aims and figures
@@ -35,6 +38,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [job-and-target](job-and-target.md): the job that the product is for, and what to measure.
 - [baseline](baseline.md): the first whole version, against which later ones are measured.
 - [checks-of-0.5.0](checks-of-0.5.0.md): sanitizers, demos, fresh seeds and the outside check after the last fix.
+- [what-the-fixes-cost](what-the-fixes-cost.md): `bench` on 0.5.0 and 0.6.0, alternately.
 - [three-releases](three-releases.md): `bench` on the baseline, 0.4.0 and 0.5.0, alternately.
 - [measuring](measuring.md): what `replay` and `bench` count, so that a report cannot flatter.
 - [first-figures](first-figures.md): all the figures of the first release.

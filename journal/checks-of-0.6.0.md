@@ -22,6 +22,15 @@ All testers are models that had not written the code. Each find has a script on 
 | c15982e8 | The operator's tools, with 205 upgrades | 7: N1930, N1931, N1933 to N1935, N2050 and N2052 | 2 |
 | Their fixes | States, plant time, hosts and sinks | 6: N2032 and N2034 to N2037 | 5 |
 | Their fixes | Changes, undo and shared processes | 7: N2033, N2038 to N2040, and two that undid a fix of N1638 | 5 |
+| 10476081 | The core, with 12 whole records | 16, ten of them of rank 1, most in states and timed changes | At least 1 |
+| 10476081 | Clients and adapters | 14, among them N2180, N2181 and N2140 to N2146 | |
+| 10476081 | The operator's tools, with 77 upgrades and 30 restores | 15, among them N2120 to N2122, N2161 to N2163 and N2182 to N2185 | At least 2 |
+| Their fixes | States and boots | 8 | 4 |
+| Their fixes | The cluster, changes and exported scripts | 10 | 4 |
+| Their fixes | Hosts, shared models and verdicts | 10 | 7 |
+
+Nobody tested the mends that answer the last three rows, but for running those testers' scripts again.
+The rate of finds has not fallen: the last three testers of the whole product found 45 bugs in an hour. Of the 16 in the core, 14 came from reading the code and two from the loads.
 
 N1802 was a nearer card that moved a host's route off its grant. [N1691](bugs/n1691-two-cards.md)'s check of a new plant ends it.
 
@@ -62,6 +71,11 @@ So the developers merged at two fixed times, and shared each rebuild through the
 
 CI ran out of disk in the middle of its tests. Its three builds took 28 GB, and it shares a disk with the developers' trees, which had left 14 GB.
 Most of a test program was debug information, so that is now compressed at the link: `hollowmere` went from 182 to 81 MB.
+
+## All scripts of 0.5.0's bugs at once
+
+On 49d80b5e, the scripts of 199 of 208 bugs passed, on a machine with a load of about 100. Six of the others are open: N1593, N1595, N1596, N1628, N1637 and N1639.
+N1514's takes the former steps for going back, which no new release can mend. N1579's has passed since 32047c9c. [N1598](bugs/n1598-signed-certificate.md)'s scene is no longer possible.
 
 ## The scripts of earlier releases' bugs
 
