@@ -1,27 +1,29 @@
 # A second reading of the tests that the last fixes changed
 
-The reader is a model that wrote none of them. It only read `25711f89..a492f5ec`, and ran nothing.
+The reader is a model that wrote none of them. It only read `25711f89..efc8d84d`, and ran nothing.
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `RareOverrunsWithholdNothing` (unlisted) | **Weaker** | It left when N1638's fix was undone, and did not return with the new one. Its successors allow some withheld frames. |
-| Deleted script of W1 | **Weaker** | It demanded that the chain stops running. Its successor has no chain, and checks only the verdict on the PLC. |
-| Deleted script of N1579 | **Weaker** | It counted a camera's pictures. Its successors check only the plan. |
+| `RareOverrunsWithholdNothing` (unlisted) | Was weaker, mended | It left when N1638's fix was undone, and did not return with the new one. It is now back, unchanged. |
+| Deleted script of W1 | Was weaker, mended | Its successor had no chain. It now demands that the chain is revoked, and comes back. |
+| Deleted script of N1579 | **Weaker** | It counted a camera's pictures. Its successors check the plan, and older tests that the camera gets the booked delay. None has both with a pause after the leader. |
 | Deleted script of N1620 | As strict | A plain test makes the same two demands with no burst. It watches for 8 s, not 15, and `Knocks` covers 30. |
 | Deleted script of N1701 | As strict | A plain test sets every port down, and sends packets along the ways. It has no chain. |
 | `ARepairDoesNotGiveWayAfterItsTwoSeconds` | Rightly different | Its old scene was N621, and it asked for the opposite of that bug's test. The checks and the 2 s stand. |
 | `Knocks.VouchForResults…` | Rightly different | Knocks now put off a silence, so it waits 1.3 s, not 0.5. It also checks the date. N1620 names the cost. |
+| `dues.cpp`, N1995 | Rightly different | Wider, after seeds 771 and 812 failed. A duty that outlasts an early commit gets the bound that it has in a trial. No cycle may fall between two duties. |
 | `clients.cpp`, N1987 | Rightly different | Wider by one case: the revision of the same command that first shows `next`. The spec must still match. |
 | `record.cpp`, N1331 | Rightly different | Wider by one put, which names the present revision and only adds the copy. A repeated request cannot do so. |
 | `change_rules.cpp`, N2038 | Rightly different | A correction also inherits from a change with no members. That is the new rule. |
 | `accounting.cpp`, `spec_terms.cpp` (unlisted) | Rightly different | Programs are now told the time between frames (N2180). The match is still exact. |
 | `PinnedTrackerOfAnOlderRelease` | Rightly different | It starts before the leader adds the copy. The marked case is now plain, and a narrower one is marked. |
+| `HangingFrames` (unlisted) | Rightly different | Its stand-in now reports a stuck process, which the fix relies on. The checks stand. |
 | Scripts in 24 parts (unlisted) | Rightly different | Each part has the old time for a sixth of the work. That limit only catches hangs. |
 | `open.txt` (unlisted) | As strict | Seven more lines went, whose scripts were gone already. |
-| `TornAndWhole`, `OnItsFallback`, `FurtherHost`, `undo_interruptions`, quarantine, the bed's cards | As strict | Shared set-ups and new names, with the same checks. |
+| `TornAndWhole`, `OnItsFallback`, `FurtherHost`, `KeepersInAnUpgrade`, `undo_interruptions`, quarantine, the bed's cards | As strict | Shared set-ups and new names, with the same checks. |
 | `Verdicts.U19…` | As strict | It turns on what a controller now turns on. A new test covers an unknown key. |
 | K2, K49, N621, N1353, N1993, N1995, N2052 to N2055, U3 | Stricter | The marks are off, in the same scenes. |
-| W26's excuse, open seed 17, `LastProcess`, N1658, a lost part's fate | Stricter | They excuse less or check more. |
+| W26's excuse, open seed 17, `LastProcess`, `Deaths`, N1658, a lost part's fate | Stricter | They excuse less or check more. |
 
 ## The four weaker rows of [the reading before](second-reading-of-later-fixes.md)
 
@@ -34,7 +36,7 @@ The reader is a model that wrote none of them. It only read `25711f89..a492f5ec`
 
 ## New tests
 
-They got only a glance. Each asserts something. Two can fail by chance on a busy machine:
+They got only a glance. Each asserts something. Two could fail by chance on a busy machine:
 
-- `test_k49_…` gives a put 2 s of real time, and the slowest took 1.4 s.
-- `test_nor_by_a_controller_that_has_restarted_since` leaves a save 0.5 s to reach the disk.
+- `test_k49_…` gives a put 2 s of real time, and the slowest took 1.4 s. It now runs alone, with the same limit.
+- `test_nor_by_a_controller_that_has_restarted_since` left a save 0.5 s to reach the disk. It now waits for that save.
