@@ -55,6 +55,14 @@ After those fixes 1,900 ran with most of CI's options, 690 of them on passive sw
 In another developer's run, seed 5282 with `--controllers 3 --states --with attached move timed_change` lost the first frame of a spec with state.
 Its put allowed an interruption, so the check may be wrong. That is not confirmed. This seed, 210001251 and 210007050 have no script of their own.
 
+Six more seeds outside CI's sets failed during the last fixes, and fail in the same way on 10476081. None is traced, and none has a script.
+
+| Seeds | Options |
+|---|---|
+| 194, 243 and 294, of the 150 that follow CI's | `--passive` |
+| 47 | `--controllers 5 --mix --passive --with attached move other_camera cancel drain` |
+| 35 and 85 | `--controllers 5 --mix --with full_plant attached move interrupt changeover`. In 85 a delivered frame is listed as dropped, as in U12. |
+
 | Excuse in the 1,900 | Uses |
 |---|---|
 | Cycles of a source that was out of touch | 799 |
