@@ -179,9 +179,13 @@ TEST_F(SharedProcess, OneSlowFrameAfterACameraIsMendedBringsNoHoldBack) {
   EXPECT_GT(results_in(kSecond)["first"], 0.98);
 }
 
+// The slow frames' chain has that priority, and the camera's the rest of ten.
+class BesideAnEventCamera : public SharedProcess, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Priorities, BesideAnEventCamera, testing::Values(1, 5));
+
 // N2146
-TEST_F(SharedProcess, SlowFramesAreWithheldForACameraThatSkipsMostPeriodsUntilItsLineStops) {
-  admit_two(5, 5);
+TEST_P(BesideAnEventCamera, SlowFramesAreWithheldForACameraThatSkipsMostPeriodsUntilItsLineStops) {
+  admit_two(GetParam(), 10 - GetParam());
   leave_one_process();
   run_us["first"] = 350 * kMillisecond;
   int served = 0;
