@@ -72,10 +72,16 @@ So the developers merged at two fixed times, and shared each rebuild through the
 CI ran out of disk in the middle of its tests. Its three builds took 28 GB, and it shares a disk with the developers' trees, which had left 14 GB.
 Most of a test program was debug information, so that is now compressed at the link: `hollowmere` went from 182 to 81 MB.
 
-## All scripts of 0.5.0's bugs at once
+## The last checks
 
-On 49d80b5e, the scripts of 199 of 208 bugs passed, on a machine with a load of about 100. Six of the others are open: N1593, N1595, N1596, N1628, N1637 and N1639.
-N1514's takes the former steps for going back, which no new release can mend. N1579's has passed since 32047c9c. [N1598](bugs/n1598-signed-certificate.md)'s scene is no longer possible.
+These ran on the product of f42514c1, which has the last fix. They shared the machine with CI.
+
+| Check | Result |
+|---|---|
+| The scripts of all 208 bugs of 0.5.0 | 199 pass. Six are open: N1593, N1595, N1596, N1628, N1637 and N1639. N1514's takes the former steps for going back, which no new release can mend. [N1598](bugs/n1598-signed-certificate.md)'s scene is no longer possible. N1584's had no verdict, since its model ended, for a reason that we do not know. It passed in four other runs. |
+| The 76 scripts of the last six testers | 71 pass. The others show N2084, N2095, and the rests of N1620, N1701 and N2038. |
+| Seven records under faults, of a minute each | Six kept every promise. One showed [N2191](bugs/n2191-silence-behind-a-silent-switch.md). |
+| The tarball, unpacked elsewhere | It ran and drained the example's chain. |
 
 ## The scripts of earlier releases' bugs
 

@@ -1,0 +1,9 @@
+# N2191: a sink heard nothing of some cycles while a switch was silent
+
+**Open, and not traced.** An independent tester's load and checker found it, after the last fix of 0.6.0. That tester is a model.
+
+**How it showed.** On a plant with both kinds of switch, under random requests and faults, a switch was silent for 1.5 s. Just after that began, one PLC heard of instance 23,435,000 and next of 23,641,000, with no word for the cycles between. It was one of 9,607 pairs of words in that record.
+
+**Cause.** Not known. It may be K11, if a change of that chain was aborting.
+
+**Test.** None, since it was seen once.
