@@ -81,6 +81,9 @@ These ran on the product of f42514c1, which has the last fix. They shared the ma
 | The scripts of all 208 bugs of 0.5.0 | 199 pass. Six are open: N1593, N1595, N1596, N1628, N1637 and N1639. N1514's takes the former steps for going back, which no new release can mend. [N1598](bugs/n1598-signed-certificate.md)'s scene is no longer possible. N1584's had no verdict, since its model ended, for a reason that we do not know. It passed in four other runs. |
 | The 76 scripts of the last six testers | 71 pass. The others show N2084, N2095, and the rests of N1620, N1701 and N2038. |
 | Seven records under faults, of a minute each | Six kept every promise. One showed [N2191](bugs/n2191-silence-behind-a-silent-switch.md). |
+| 600 fresh mixes from seed 220000001 | One broke a rule: [N2192](bugs/n2192-openings-differ-after-a-snapshot.md). |
+| `make demo` | It kept all of its promises. |
+| `make demo-real` | Ten runs of ten passed. |
 | The tarball, unpacked elsewhere | It ran and drained the example's chain. |
 
 ## The scripts of earlier releases' bugs
