@@ -22,7 +22,8 @@ function(add_group group)
 endfunction()
 
 add_group(common ABOVE third_party LAYERS base model analysis format simulator protocol net)
-add_group(agents ABOVE hm_common LAYERS dataplane attachment carrier agent agent_host)
+add_group(agents ABOVE hm_common
+          LAYERS dataplane attachment frames wire state ends turns dispatch carrier agent agent_host)
 add_group(controllers ABOVE hm_common
           LAYERS ledger planner replica job_pool health repair admission delivery feed controller server api)
 add_subdirectory(converter)

@@ -15,8 +15,8 @@
 #include "agent_host/payload_socket.h"
 #include "base/check.h"
 #include "carrier/carrier.h"
-#include "carrier/packets.h"
 #include "net/datagram_sender.h"
+#include "wire/packets.h"
 
 namespace hollowmere::bench {
 namespace {

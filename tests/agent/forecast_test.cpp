@@ -1,4 +1,4 @@
-#include "carrier/forecast.h"
+#include "ends/forecast.h"
 
 #include <gtest/gtest.h>
 

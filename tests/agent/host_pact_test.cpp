@@ -1,12 +1,12 @@
 // N1110: two hosts of one device under every combination of a few cuts, delays and restarts.
 
-#include "carrier/host_pact.h"
+#include "ends/host_pact.h"
 
 #include <gtest/gtest.h>
 #include <array>
 
 #include "base/codec.h"
-#include "carrier/stints.h"
+#include "ends/stints.h"
 
 namespace hollowmere::carrier {
 namespace {

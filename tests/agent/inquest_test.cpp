@@ -1,4 +1,4 @@
-#include "carrier/inquest.h"
+#include "state/inquest.h"
 
 #include <gtest/gtest.h>
 #include <map>

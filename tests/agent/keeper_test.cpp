@@ -1,4 +1,4 @@
-#include "carrier/keeper.h"
+#include "state/keeper.h"
 
 #include <gtest/gtest.h>
 

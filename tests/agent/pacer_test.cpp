@@ -1,14 +1,14 @@
-#include "carrier/pacer.h"
+#include "wire/pacer.h"
 
 #include <gtest/gtest.h>
 
 #include <vector>
 
 #include "agent/marking.h"
-#include "carrier/pacers.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 #include "support/known.h"
+#include "wire/pacers.h"
 
 namespace hollowmere::carrier {
 namespace {

@@ -1,4 +1,4 @@
-#include "carrier/packets.h"
+#include "wire/packets.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "carrier/quarantine.h"
+#include "turns/quarantine.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,9 +1,9 @@
-#include "carrier/questions.h"
+#include "state/questions.h"
 
 #include <gtest/gtest.h>
 #include <deque>
 
-#include "carrier/witness.h"
+#include "state/witness.h"
 
 namespace hollowmere::carrier {
 namespace {

@@ -4,10 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "carrier/packets.h"
 #include "model/protection.h"
 #include "net/sealer.h"
 #include "simulator/physics.h"
+#include "wire/packets.h"
 #include "works.h"
 
 namespace hollowmere::agent {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "carrier/process_shortage.h"
 #include "model/seats.h"
 #include "support/known.h"
+#include "turns/process_shortage.h"
 #include "works.h"
 
 namespace hollowmere::agent {

@@ -1,6 +1,6 @@
 // N1871, N1894, N1923: a sink's program must not act on a word after the next host's has acted on a later one.
 
-#include "carrier/sink_leases.h"
+#include "ends/sink_leases.h"
 
 #include <gtest/gtest.h>
 

@@ -14,9 +14,9 @@
 #include <optional>
 #include <string>
 
-#include "carrier/message.h"
-#include "carrier/packets.h"
+#include "frames/message.h"
 #include "support/known.h"
+#include "wire/packets.h"
 
 namespace hollowmere::agent_host {
 namespace {

@@ -3,9 +3,9 @@
 #include "carrier/carrier.h"
 
 #include "base/overloaded.h"
-#include "carrier/packets.h"
 #include "fuzz/target.h"
 #include "simulator/bench_plant.h"
+#include "wire/packets.h"
 
 namespace hollowmere::fuzz {
 namespace {

@@ -193,7 +193,7 @@ if(NOT SANITIZE)
   plant_bug(fickle_timed_change ledger/change.cpp "if (change.state == ChangeState::armed) return"
             "if (change.state == ChangeState::armed && !change.at) return" "is aborted without a cause"
             --with timed_change ${quick})
-  plant_bug(forgotten_result carrier/keeper.cpp "kept_ = std::move(next)"
+  plant_bug(forgotten_result state/keeper.cpp "kept_ = std::move(next)"
             "if (kept_.empty() || holding.phase != Phase::installing) kept_ = std::move(next)"
             "was not told of a new state" --states --with attached drain move ${plain})
   plant_bug(stale_table feed/welcome.cpp "chain.revision <= draft->known" "holding.generation <= draft->known"

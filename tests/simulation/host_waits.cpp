@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "carrier/host_pact.h"
+#include "ends/host_pact.h"
 
 namespace hollowmere::simulation {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "carrier/host.h"
+#include "frames/host.h"
 #include "model/spec.h"
 #include "replica/world.h"
 

@@ -14,9 +14,9 @@
 
 #include "agent/ping.h"
 #include "agent/settings.h"
-#include "carrier/orders.h"
 #include "dataplane/dataplane.h"
 #include "dataplane/fault.h"
+#include "frames/orders.h"
 #include "model/attached.h"
 
 namespace hollowmere::agent {

@@ -7,7 +7,7 @@
 
 #include "agent/device_watch.h"
 #include "agent/grant_table.h"
-#include "carrier/orders.h"
+#include "frames/orders.h"
 
 namespace hollowmere::agent {
 

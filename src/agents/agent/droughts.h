@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "carrier/orders.h"
+#include "frames/orders.h"
 #include "model/attached.h"
 
 namespace hollowmere::agent {

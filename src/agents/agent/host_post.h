@@ -10,7 +10,7 @@
 
 namespace hollowmere::agent {
 
-// Takes the carrier's words to the other hosts of its devices (carrier/host_pact.h). Those need not be neighbours. Each
+// Takes the carrier's words to the other hosts of its devices (ends/host_pact.h). Those need not be neighbours. Each
 // word goes by every route, so it arrives while any way or the management network works.
 class HostPost {
  public:

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "carrier/orders.h"
 #include "dataplane/dataplane.h"
+#include "frames/orders.h"
 
 namespace hollowmere::agent {
 

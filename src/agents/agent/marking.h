@@ -5,7 +5,7 @@
 #include <span>
 #include <utility>
 
-#include "carrier/orders.h"
+#include "frames/orders.h"
 
 namespace hollowmere::agent {
 

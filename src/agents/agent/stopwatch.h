@@ -5,7 +5,7 @@
 #include <string>
 #include <tuple>
 
-#include "carrier/orders.h"
+#include "frames/orders.h"
 #include "protocol/timings.h"
 
 namespace hollowmere::agent {

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "carrier/orders.h"
+#include "frames/orders.h"
 #include "model/attached.h"
 
 namespace hollowmere::agent {

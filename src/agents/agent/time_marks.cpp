@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "carrier/time_reached.h"
+#include "ends/time_reached.h"
 
 namespace hollowmere::agent {
 namespace {

@@ -12,11 +12,11 @@
 
 #include "agent_host/flood_guard.h"
 #include "base/check.h"
-#include "carrier/message.h"
-#include "carrier/packets.h"
+#include "frames/message.h"
 #include "model/timers.h"
 #include "net/credentials.h"
 #include "net/datagram_sender.h"
+#include "wire/packets.h"
 
 namespace hollowmere::agent_host {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "carrier/host.h"
+#include "frames/host.h"
 
 namespace hollowmere::agent_host {
 

@@ -115,7 +115,7 @@ struct Result {
   // These two are only for a payload.
   std::optional<HostTime> taken;         // as in Turn
   std::optional<PlantTime> state_since;  // of the last state to begin anew, until a program has taken that news
-  // After this time another host may have told the sink of later instances (carrier/sink_leases.h).
+  // After this time another host may have told the sink of later instances (ends/sink_leases.h).
   HostTime lease = host_time(kNever);
 };
 

@@ -20,16 +20,16 @@
 #include <string_view>
 #include <variant>
 
-#include "carrier/calls.h"
-#include "carrier/drop_notes.h"
-#include "carrier/inbox.h"
-#include "carrier/loss_meter.h"
-#include "carrier/orders.h"
-#include "carrier/outlets.h"
-#include "carrier/pacers.h"
-#include "carrier/shedder.h"
-#include "carrier/slot_times.h"
 #include "dataplane/forwarder.h"
+#include "dispatch/shedder.h"
+#include "ends/outlets.h"
+#include "frames/drop_notes.h"
+#include "frames/orders.h"
+#include "frames/slot_times.h"
+#include "turns/calls.h"
+#include "wire/inbox.h"
+#include "wire/loss_meter.h"
+#include "wire/pacers.h"
 
 namespace hollowmere::carrier {
 

@@ -5,8 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <vector>
 
-#include "carrier/orders.h"
 #include "dataplane/simulated.h"
+#include "frames/orders.h"
 
 namespace hollowmere::carrier {
 

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "carrier/carrier.h"
-#include "carrier/packets.h"
 #include "model/passive.h"
+#include "wire/packets.h"
 
 namespace hollowmere::carrier {
 namespace {

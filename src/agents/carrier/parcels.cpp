@@ -5,9 +5,9 @@
 
 #include "base/codec.h"
 #include "carrier/carrier.h"
-#include "carrier/packets.h"
 #include "model/keep_alives.h"
 #include "protocol/grants.h"
+#include "wire/packets.h"
 
 namespace hollowmere::carrier {
 namespace {

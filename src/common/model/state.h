@@ -11,7 +11,7 @@
 // the proof and the agents' control side, the keeper is one more source of a graph, and the stage is a join.
 //
 // The nodes that have run the stage are its witnesses. Between them they have made every state that the sink has heard
-// of. So a keeper whose machine has lost its memory asks them, through a controller (carrier/inquest.h).
+// of. So a keeper whose machine has lost its memory asks them, through a controller (state/inquest.h).
 
 #include <absl/container/inlined_vector.h>
 #include <cstdint>
@@ -23,7 +23,7 @@
 namespace hollowmere {
 
 inline constexpr std::int32_t kMaxStateBytes = 64 << 10;
-// What a state takes in a message beyond its own bytes (carrier/stage_state.h).
+// What a state takes in a message beyond its own bytes (state/stage_state.h).
 inline constexpr std::int32_t kStateHeadBytes = 64;
 // By one keeper: those of a spec on trial, and those of the spec that an abort would bring back.
 inline constexpr std::size_t kMostKeptStates = 2 * kMaxGraphStages;

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the hosts of one device say to each other, so that only one of them serves it (carrier/host_pact.h). Agents send
+// What the hosts of one device say to each other, so that only one of them serves it (ends/host_pact.h). Agents send
 // this only once the cluster has reached kHostPactVersion.
 
 #include <cstdint>

@@ -314,7 +314,7 @@ struct SetStints {
   std::vector<Stint> stints;
   Micros at_us = 0;  // the time and the revision of a ledger that has them
   Revision revision = 0;
-  bool awaits_repair = false;  // which may name other hosts (carrier/host_pact.h)
+  bool awaits_repair = false;  // which may name other hosts (ends/host_pact.h)
   bool is_next = false;        // the agent has had every such message before this one
   TAGS(chain = 1, stints = 2, at_us = 3, revision = 4, awaits_repair = 5, is_next = 6);
 };

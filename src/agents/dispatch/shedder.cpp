@@ -1,0 +1,125 @@
+#include "dispatch/shedder.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "model/carry.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+// While the thread is at work, it turns to each line at least so often.
+constexpr Micros kLongestRound = 400;
+// Losses that are closer than the first have one cause, and those further apart than the second are unrelated.
+constexpr Micros kOneLoss = 15 * kMillisecond;
+constexpr Micros kRelatedLosses = 1'100 * kMillisecond;
+constexpr int kLossesToShed = 3;
+constexpr std::int64_t kStepsToShedAll = 8;
+// One chain is taken back at a time, and is on trial until the next one's turn.
+constexpr Micros kTrial = 500 * kMillisecond;
+// Each failed trial costs other chains a frame or two, so the next one waits longer.
+constexpr Micros kShortestPause = 2 * kSecond;
+constexpr Micros kLongestPause = 128 * kSecond;
+constexpr Micros kPauseGrowth = 4;
+
+std::int64_t load_of(const auto& chains) {
+  std::int64_t load = 0;
+  for (const auto* chain : chains) load += chain->load;
+  return load;
+}
+
+}  // namespace
+
+bool Shedder::sheds(const Flow& flow, std::size_t place, Micros now) {
+  if (now - std::max(reviewed_, last_loss_) >= kTrial) {
+    reviewed_ = now;
+    absl::erase_if(chains_, [now](const auto& entry) { return entry.second.known_until < now; });
+    try_one_more(now);
+  }
+  Carried& chain = chains_[flow.grant().chain];
+  if (flow.holding.generation > chain.generation) {
+    chain.id = flow.holding.spec->id;
+    chain.generation = flow.holding.generation;
+    chain.load = 0;
+  }
+  chain.priority = flow.holding.spec->priority;
+  chain.load = std::max(chain.load, carry_load(static_cast<std::int64_t>(most_bytes(flow, place)), flow.period_us));
+  chain.period_us = flow.period_us;
+  chain.known_until = now + 2 * Micros{flow.period_us} + kSecond;
+  return chain.is_shed;
+}
+
+void Shedder::note_lateness(Line line, Micros late_us, Micros now) {
+  Lateness& own = lines_[line];
+  const Micros since_us = now - std::exchange(own.noted, now);
+  const Micros growth_us = std::min(late_us - std::exchange(own.late_us, late_us), since_us);
+  own.by_work_us = std::clamp<Micros>(own.by_work_us + (since_us <= kLongestRound ? growth_us : 0), 0, late_us);
+}
+
+void Shedder::note_loss(Line line, Micros now) {
+  // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
+  if (line == timers && lines_[line].late_us <= kLongestRound) return;
+  if (2 * lines_[line].by_work_us <= lines_[line].late_us || now - last_loss_ < kOneLoss || now < settled_) return;
+  losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
+  shed_some(now);
+}
+
+// Among equals the largest goes first, so that the fewest suffer, and then the newest.
+std::vector<Shedder::Carried*> Shedder::ranked(bool is_shed) {
+  std::vector<Carried*> chains;
+  for (auto& [key, chain] : chains_) {
+    if (chain.is_shed == is_shed) chains.push_back(&chain);
+  }
+  std::ranges::stable_sort(chains, [](const Carried* one, const Carried* other) {
+    return std::tie(one->priority, other->load, other->generation) <
+           std::tie(other->priority, one->load, one->generation);
+  });
+  return chains;
+}
+
+void Shedder::shed_some(Micros now) {
+  const std::vector<Carried*> carried = ranked(false);
+  const auto on_trial =
+      std::ranges::find_if(carried, [now](const Carried* one) { return now - one->changed < kTrial; });
+  // Nobody would gain by shedding the last one.
+  if (carried.size() < 2 || (on_trial == carried.end() && losses_ < kLossesToShed)) return;
+  too_much_ = load_of(carried);
+  losses_ = 1;
+  if (on_trial != carried.end()) return set_shed(**on_trial, true, now);
+  std::int64_t excess = too_much_ / kStepsToShedAll;
+  for (std::size_t index = 0; index + 1 < carried.size() && excess > 0; ++index) {
+    excess -= carried[index]->load;
+    set_shed(*carried[index], true, now);
+  }
+}
+
+// A chain need not wait out its pause if others have left since. It goes before a higher one only if it is much
+// smaller.
+void Shedder::try_one_more(Micros now) {
+  std::vector<Carried*> shed = ranked(true);
+  if (shed.empty()) return;
+  const std::int64_t room = too_much_ - load_of(ranked(false)) - load_of(shed);
+  std::int64_t least_load = INT64_MAX;
+  std::ranges::reverse(shed);
+  for (Carried* next : shed) {
+    Carried& chain = *next;
+    if (chain.load <= least_load / 2 && (room > 0 || now - chain.changed >= chain.pause_us))
+      return set_shed(chain, false, now);
+    least_load = std::min(least_load, chain.load);
+  }
+}
+
+void Shedder::set_shed(Carried& chain, bool is_shed, Micros now) {
+  if (is_shed) {
+    // Its sender is told only at its next frame, and the losses until that has passed show nothing new.
+    settled_ = std::max(settled_, now + std::min(2 * chain.period_us + kOneLoss, kTrial));
+    const bool is_again = now - chain.changed < kPauseGrowth * chain.pause_us;
+    chain.pause_us = is_again ? std::min(kPauseGrowth * chain.pause_us, kLongestPause) : kShortestPause;
+  }
+  chain.is_shed = is_shed;
+  chain.changed = now;
+  report_.sheddings.push_back({chain.id, is_shed});
+}
+
+}  // namespace hollowmere::carrier

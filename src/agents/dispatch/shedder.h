@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <array>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "frames/message.h"
+#include "frames/orders.h"
+
+namespace hollowmere::carrier {
+
+// Decides whose frames an agent drops when it has more to carry than it can. Otherwise it would lose a part of every
+// frame, and so all of them. It drops all frames of as few chains as it can, lowest priority first, so that the rest
+// lose none. Times are the host's. journal/carry-limit.md has the figures.
+class Shedder {
+ public:
+  // What waits for the carrier's thread, each in the order of its time.
+  enum Line : std::uint8_t { parcels, timers };
+
+  explicit Shedder(Report& report) : report_(report) {}
+
+  // Ask for each message that is about to pass between this agent and another, to the place that is given.
+  bool sheds(const Flow& flow, std::size_t place, Micros now);
+  // The next one of that line is being served, so long after its time.
+  void note_lateness(Line line, Micros late_us, Micros now);
+  // That lateness has cost a frame, or a part of one.
+  void note_loss(Line line, Micros now);
+
+ private:
+  struct Lateness {
+    Micros noted = -kNever;
+    Micros late_us = 0;
+    // The part that has built up little by little, while the thread was at work. The rest comes from stalls of the
+    // host, which shedding would not prevent.
+    Micros by_work_us = 0;
+  };
+  struct Carried {
+    std::string id;
+    std::int32_t priority = 0;
+    Revision generation = 0;
+    std::int64_t load = 0;  // of its largest message here, as in model/carry.h
+    Micros period_us = 0;
+    Micros known_until = 0;
+    bool is_shed = false;
+    Micros changed = -kNever;  // when it was last shed or taken back
+    Micros pause_us = 0;       // for which it was last shed
+  };
+
+  // The first to be shed comes first.
+  [[nodiscard]] std::vector<Carried*> ranked(bool is_shed);
+  void shed_some(Micros now);
+  void try_one_more(Micros now);
+  void set_shed(Carried& chain, bool is_shed, Micros now);
+
+  Report& report_;
+  std::array<Lateness, 2> lines_;
+  absl::btree_map<ChainKey, Carried> chains_;
+  Micros last_loss_ = -kNever;
+  int losses_ = 0;            // in a row, each soon after the one before
+  Micros settled_ = -kNever;  // when the last shedding has taken effect
+  Micros reviewed_ = -kNever;
+  std::int64_t too_much_ = 0;  // the load that it had when it last shed some
+};
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,45 @@
+#include "ends/sink_leases.h"
+
+#include <algorithm>
+
+#include "model/timers.h"
+
+namespace hollowmere::carrier {
+
+// A stint's last word may be told just as that ends, and a program that keeps up must still get it.
+Micros SinkLeases::end_local(const Key& key, const Run& run) const {
+  return std::max(stints_.alone_until_local(key.first, {key.second}, run.last_us),
+                  run.told_local + micros(timers::kLeastPatience));
+}
+
+HostTime SinkLeases::grant(const Key& key, const attachment::Program& sink, Micros name_us,
+                           const dataplane::Moment& now) {
+  if (!stints_.is_shared(key.second)) return host_time(kNever);
+  const auto end_of_stint = [&](Micros at_us) {
+    const auto window = stints_.window_of(key.first, {key.second}, at_us);
+    return window ? window->until_us : -kNever;
+  };
+  const auto [found, is_new] = runs_.try_emplace(key, Run{sink, name_us});
+  Run& run = found->second;
+  if (!is_new && (!renew(key, run, now) || end_of_stint(run.last_us) != end_of_stint(name_us))) run.first_us = name_us;
+  run.last_us = name_us;
+  run.told_local = now.local;
+  return host_time(end_local(key, run));
+}
+
+bool SinkLeases::renew(const Key& key, const Run& run, const dataplane::Moment& now) {
+  const Micros until_local = end_local(key, run);
+  return host_.renew_lease(run.sink, plant_time(run.first_us), host_time(until_local)) && now.local <= until_local;
+}
+
+void SinkLeases::renew(const Key& key, const dataplane::Moment& now) {
+  if (const auto found = runs_.find(key); found != runs_.end() && !renew(key, found->second, now)) runs_.erase(found);
+}
+
+void SinkLeases::poll(const dataplane::Moment& now) {
+  if (now.local < next_poll_local_) return;
+  next_poll_local_ = now.local + micros(timers::kTick);
+  std::erase_if(runs_, [&](const auto& one) { return !renew(one.first, one.second, now); });
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "dataplane/fabric.h"
+#include "ends/host_pact.h"
+#include "ends/time_reached.h"
+#include "frames/orders.h"
+#include "protocol/management.h"
+
+namespace hollowmere::carrier {
+
+// Whether the ledger gives the grant's hosts the stints of any term that it gives the grant. Repairs may have rivals.
+inline bool brings_its_stints(const protocol::HoldingView& holding) {
+  return holding.phase == Phase::active || (holding.phase == Phase::installing && !holding.is_repair);
+}
+
+// Which instances are this agent's to serve at each hosted source and sink (ledger/stints.h). An end without stints has
+// no other host. What lies before its first stint must be served before that begins.
+class Stints {
+ public:
+  // What waits for `is_unsure_of` to end tries again after so long.
+  static constexpr Micros kRetryAfter = kMillisecond;
+
+  // When an instance may be served, so that the device gets those of all its hosts in order.
+  struct Window {
+    Micros from_us = -kNever;
+    Micros until_us = kNever;
+  };
+
+  Stints(const dataplane::Fabric& fabric, Host& host, std::uint64_t boot)
+      : fabric_(fabric), pact_(boot), reached_(host) {}
+
+  void configure(const protocol::Slice& slice);
+  void set(const protocol::SetStints& news) { pact_.set(news, now_); }
+  void note_restore() { pact_.note_restore(now_); }
+  // Returns the chains whose stints have changed.
+  std::vector<std::string> hear(const protocol::HostWord& word) { return pact_.hear(word, now_); }
+  // This agent has learned from a neighbour or from a frame that one of its grants has the end for that time. The
+  // ledger has then given it the stint too, in news that has yet to come. The host before is taken to need nearly as
+  // long as this one may: the deadline of a sink, or 0 for a source.
+  void infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us, Micros deadline_us);
+
+  // Call it whenever the clock has been read, and by `next_look`, which is local.
+  void note_time(const dataplane::Moment& now);
+  // The carrier is so late that any of its devices may have got another host, or its clock has jumped.
+  void note_long_stall(Micros now_local) { long_stall_local_ = now_local; }
+  void set_clock(const SetClock& clock);
+  void set_service(const Service& service) { reached_.set_checked(service.is_served); }
+  [[nodiscard]] Micros next_look() const;
+  void note_informed(const Informed& order);
+  // Adds the words for the other hosts that are due, and the devices for which this agent has fallen silent.
+  void report(Report& report);
+  // The end of this agent's stint may be on its way, so the device has to wait. That is so while it cannot be sure that
+  // it would have heard (ends/host_pact.h). It is also so after a stall, until a controller has answered or as long
+  // again has passed, since that news may be waiting unread.
+  [[nodiscard]] bool is_unsure_of(const std::string& chain, const HostedEnd& end) const;
+
+  // None if the instance is another host's.
+  [[nodiscard]] std::optional<Window> window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const;
+  // The host before may still be serving it.
+  [[nodiscard]] bool is_contested(const std::string& chain, const HostedEnd& end, Micros name_us) const {
+    return !pact_.empty() && pact_.is_contested({chain, end}, name_us, now_.local);
+  }
+  // Call it for each turn and each word, once its window has begun. Returns whether this agent may give it.
+  bool serve(const std::string& chain, const HostedEnd& end, const Instance& instance);
+  // As in HostPact.
+  void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
+    if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
+  }
+  // Whether the device has a host in another agent.
+  [[nodiscard]] bool is_shared(NodeIndex device) const;
+  // Until when no other host can serve a later instance than this one, as far as is known now.
+  [[nodiscard]] Micros alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const;
+  // Where this agent last has to pass the end on, or -kNever.
+  [[nodiscard]] Micros last_handover_us(const std::string& chain, const HostedEnd& end) const;
+
+ private:
+  const dataplane::Fabric& fabric_;
+  HostPact pact_;
+  TimeReached reached_;
+  std::vector<NodeIndex> shared_devices_;  // ascending; those that have a host in another agent
+  std::set<NodeIndex> silent_devices_;
+  Micros next_report_local_ = -kNever;  // of those
+  dataplane::Moment now_{.local = kNever};
+  Micros woke_local_ = -kNever;        // from its last stall
+  Micros long_stall_local_ = -kNever;  // when the last one ended
+  Micros unsure_until_local_ = -kNever;
+  Micros informed_local_ = -kNever;
+};
+
+}  // namespace hollowmere::carrier

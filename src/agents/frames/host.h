@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "attachment/attachments.h"
+#include "net/datagram_route.h"
+
+namespace hollowmere::carrier {
+
+// Holds some bytes for the agent's next process. If the process dies in a write, it holds the old ones or the new.
+class Shelf {
+ public:
+  virtual ~Shelf() = default;
+  // Empty if nothing has been written.
+  [[nodiscard]] virtual std::string read() const = 0;
+  virtual void write(std::string_view bytes) = 0;
+};
+
+// What the carrier needs of the world. No call waits, or calls back.
+class Host {
+ public:
+  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken.
+  virtual void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+                    std::span<const std::byte> payload) = 0;
+  // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
+  // all parcels have left.
+  virtual Micros flush() = 0;
+  // A paced packet is due to leave or to come at about that time of the host's clock, and must not find its core
+  // asleep.
+  virtual void stay_awake(Micros /*until*/) {}
+
+  // These are Attachments' calls of the same names.
+  virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
+  virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
+  virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
+  virtual void announce_turns(const attachment::Program& /*source*/, HostTime /*first*/) {}
+  // A host whose sinks take each result at once has none to renew.
+  virtual bool renew_lease(const attachment::Program& /*sink*/, PlantTime /*from*/, HostTime /*lease*/) {
+    return false;
+  }
+
+  // For the states that the agent keeps for a sink. Given a source, it is for ends/time_reached.h.
+  // Null if the host has no place that outlasts the process.
+  virtual std::unique_ptr<Shelf> shelf_for(const attachment::Program& /*sink*/) { return nullptr; }
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace hollowmere::carrier

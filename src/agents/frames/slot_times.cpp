@@ -1,0 +1,52 @@
+#include "frames/slot_times.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "dataplane/budget.h"
+
+namespace hollowmere::carrier {
+
+Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us) {
+  const Flow::Leg& leg = flow.legs[held.frame.hop];
+  const dataplane::FrameSlots slots(flow, held.frame, slot_us);
+  const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us - leg.node->skew_us; };
+  if (!leg.is_link) return {{start_of(held.done - leg.work)}};
+  if (leg.is_paced) return {{start_of(leg.runs.front().first), payload_bytes}};
+
+  constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
+  const std::int64_t in_a_frame = kFramePayload - (flow.grant().books_headers ? kPacketHeaders : 0);
+  Pieces pieces;
+  std::int64_t on_wire = 0;
+  const auto add = [&](std::int64_t slot, std::int64_t bytes) {
+    on_wire += bytes;
+    const std::size_t in_whole_frames = on_wire / kFullFrame * in_a_frame;
+    const std::size_t end = on_wire >= leg.work ? payload_bytes : std::min(payload_bytes, in_whole_frames);
+    if (pieces.empty() || end > pieces.back().end) pieces.push_back({start_of(slot), end});
+  };
+  simulator::send(leg.runs, held.ready, leg.work, framing_of(flow, leg),
+                  [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
+                    for (std::int64_t first = 0; first < bytes; first += kMostOnWire)
+                      add(slot + first / amount, std::min(bytes - first, kMostOnWire));
+                  });
+  CHECK(!pieces.empty());
+  // Within the process nothing is copied, so only the last one matters.
+  if (leg.port->twin != nullptr) return {pieces.back()};
+  return pieces;
+}
+
+Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    latest_us = std::max(latest_us, dataplane::last_chance_on(flow, frame, hop, slot_us));
+  return std::min(latest_us, frame.release_us + flow.deadline_us);
+}
+
+Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
+  Micros earliest_us = kNever;
+  for (const std::size_t hop : flow.places[place].next)
+    earliest_us = std::min(earliest_us, dataplane::last_chance_on(flow, frame, hop, slot_us));
+  return earliest_us;
+}
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,27 @@
+#pragma once
+
+// The plant times at which a real message's slots call for something to be done.
+
+#include <absl/container/inlined_vector.h>
+#include <cstddef>
+
+#include "frames/message.h"
+
+namespace hollowmere::carrier {
+
+struct Piece {
+  Micros at_us = 0;
+  std::size_t end = 0;  // in the payload
+};
+using Pieces = absl::InlinedVector<Piece, 2>;
+
+// Each series of frames leaves at the start of its slot, and a long one in parts. A stage is one piece, and so is a
+// segment. Never empty.
+Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us);
+
+// The latest time at which the frame can reach that place of the path and still be served.
+Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
+// The same for a stage's result, but served on every branch that leaves there.
+Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
+
+}  // namespace hollowmere::carrier

@@ -1,0 +1,215 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <memory>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "frames/host.h"
+#include "frames/instance.h"
+#include "frames/message.h"
+#include "frames/orders.h"
+#include "turns/lanes.h"
+#include "turns/process_shortage.h"
+#include "turns/quarantine.h"
+#include "turns/slow_frames.h"
+#include "turns/track_record.h"
+#include "turns/turn_states.h"
+
+namespace hollowmere::carrier {
+
+// Calls sources and stages: each once for an instance, however many of the chain's grants pass it. A source gets
+// a turn only if it follows its last one.
+class Calls {
+ public:
+  // Plant times.
+  struct Window {
+    Micros start_us = 0;
+    Micros due_us = 0;           // the end of a stage's slots
+    Micros finish_us = 0;        // a later answer is of no use
+    Micros for_all_us = kNever;  // a later answer misses some branch of a graph
+  };
+
+  Calls(Host& host, const Timing& timing, Report& report, Witness& witness)
+      : host_(host), timing_(timing), report_(report), witness_(witness) {}
+
+  // The process before this one may have given the flow's sources their turns, up to a period ahead.
+  void inherit(const Flow& flow, const Moment& now);
+  // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
+  void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
+  // The same with what its source has sent in the cycle before, if anything. It gets no turn for this.
+  void borrow_frame(const Flow& flow, const protocol::Frame& frame);
+  // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
+  void call_stage(const Flow& flow, Message message, std::vector<Message> inputs, const Window& window,
+                  const Moment& now);
+  // A frame with a seat waits for this, so call it when all that is due has been done.
+  void start_batches(const Moment& now);
+  // A job waits for a lane that a late one still has, but for at most half of the time that it can spare. Call this
+  // after a turn has ended, and at the plant time `next_start`.
+  void start_waiting(const Moment& now);
+  [[nodiscard]] Micros next_start() const { return next_start_us_; }
+
+  void on_done(attachment::Done done, const Moment& now);
+  void on_overrun(const attachment::Overrun& overrun, const Moment& now);
+  void on_unanswered(const attachment::Unanswered& turn, const Moment& now);
+  void on_presence(const attachment::Presence& presence);
+
+  struct Answered {
+    Message message;
+    bool by_source = false;
+  };
+  [[nodiscard]] std::vector<Answered> take_answered() { return std::exchange(answered_, {}); }
+
+  void sweep(Micros now_plant);
+  void clear();
+
+ private:
+  // A stage's output depends on its spec, and a source's only on the room that it has.
+  struct Key {
+    ChainKey chain;
+    Micros cycle_us;
+    std::int32_t period_us;
+    NodeIndex node;
+    std::uint8_t stage;  // as in attachment::Turn
+    std::uint64_t generation_or_bytes;
+    auto operator<=>(const Key&) const = default;
+  };
+
+  // Frames that a stage was given together, or a single one.
+  struct Batch {
+    std::vector<RunTime> run_times;  // one for each frame, to be filled in when the last is answered
+    std::size_t answered = 0;
+    Micros allowed_us = 0;  // from the hand-over to the end of its slots
+    Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
+    std::uint64_t first_tag = 0;
+    std::size_t open = 0;           // turns that have not ended
+    bool has_probationer = false;   // one of its frames is on probation, and takes the blame for a death
+    bool has_slow_suspect = false;  // the same for an overrun
+    bool is_proven = true;          // all its frames are (TrackRecord)
+    std::int32_t priority = 0;      // the highest of its chains
+    absl::InlinedVector<GrantId, 1> grants;
+    absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
+  };
+
+  // Of a stage's program.
+  struct Crew {
+    std::size_t processes = SIZE_MAX;
+    std::vector<std::shared_ptr<const Batch>> busy;  // those that were in their slots when the last one started
+    std::vector<std::uint64_t> lone_calls;  // the tags of those without batch mates that may still have a process
+    ChainKey last_caller = kNoChain;
+    Micros shared_until_us = -kNever;  // more than one chain calls the program
+  };
+
+  // The frames that have come for the batches of a program that begin and end at the same times.
+  struct Seating {
+    attachment::Program program;
+    Micros start_us = 0;
+    Micros due_us = 0;
+    std::vector<std::int32_t> lengths{1};  // in slots, for each number of frames
+    auto operator<=>(const Seating&) const = default;
+  };
+
+  // A batch whose slots have begun.
+  struct Waiting {
+    Seating seating;
+    std::vector<attachment::Turn> turns;
+    Micros latest_start_us = kNever;
+  };
+
+  using Job = std::tuple<ChainKey, NodeIndex, std::uint8_t>;  // with the stage, as in Key
+
+  // A job's last turn has taken its program more time than it is owed, or will have unless it answers.
+  struct Slowness {
+    Micros from_us = 0;
+    Micros until_us = 0;  // when that is forgotten
+  };
+
+  // What a call does to the process that it has got.
+  enum class Grip : std::uint8_t { none, in_hand, overdue, hangs };
+
+  struct Call {
+    Key key;
+    attachment::Program program;
+    Micros release_us = 0;
+    Micros taken_us = 0;
+    Micros start_us = 0;
+    Micros due_us = 0;
+    std::shared_ptr<Batch> batch;
+    Micros output_until_us = 0;      // for a copy that comes later
+    Micros longest_run_us = kNever;  // the result of a longer one is passed on, but counts against the program
+    Micros called_us = 0;
+    Micros finish_us = 0;
+    bool is_on_trial = false;             // a failure is then put down to the new spec, and not to the program
+    bool is_on_probation = false;         // see Quarantine
+    bool is_stuck = false;                // it has been reported as such
+    bool is_slow_suspect = false;         // it is the only frame of its batch that SlowFrames suspects
+    bool is_on_a_spare = false;           // a fallback, a standby or a second copy: its frames reach another node too
+    bool follows_an_overdue_one = false;  // an earlier one of these frames had a process when it was called
+    Grip grip = Grip::none;
+    bool finds_it_sick = false;  // it is a new spec's, and the program overran before it had that spec's frames
+    std::int32_t priority = 0;
+    GrantId grant = 0;    // whose inputs it got
+    StageSet behind = 0;  // its stage, and all that lead to that
+    Lineage lineage;
+    Observation subject;                    // names its entry of a checklist
+    absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
+    std::optional<Fate> fate;
+    bool is_nothing = false;
+    attachment::Buffer output;
+    std::optional<std::int32_t> exposure_us;  // as in Label
+    TurnStates states;
+    SpecPtr spec;  // whose params it got
+
+    [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
+    // With a frame rate, that is longer than the period in its key.
+    [[nodiscard]] Micros between_frames_us() const { return Cycles(*spec).length_us(); }
+    [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
+    [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
+    [[nodiscard]] bool is_alone() const { return batch && batch->grants.size() == 1; }
+    [[nodiscard]] bool is_bystander() const { return batch && batch->has_probationer && !is_on_probation; }
+  };
+
+  void call(const Flow& flow, const attachment::Program& program, const Message& message,
+            std::vector<attachment::Origin> origins, TurnStates states, const Window& window, const Moment& now);
+  [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
+  [[nodiscard]] bool may_hang_too_many(Call& call, const Moment& now);
+  void observe(const Call& call, const attachment::Done& done);
+  void queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
+  void start(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now);
+  void answer(const Call& call, const Label& asked);
+  [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
+  bool excuse_kill(const Call& call, const Moment& now);
+  void note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now);
+  void keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now);
+  void note_overrun(const Call& call);
+  void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
+  void note_run_time(const Call& call, Duration run_time);
+
+  Host& host_;
+  const Timing& timing_;
+  Report& report_;
+  Witness& witness_;
+  std::uint64_t tags_ = 0;
+  absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
+  absl::btree_map<Key, std::uint64_t> by_key_;
+  absl::btree_multimap<Micros, std::uint64_t> expiries_;
+  absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
+  absl::flat_hash_map<Job, Slowness> slow_jobs_;
+  Micros swept_us_ = -kNever;
+  absl::btree_map<Seating, std::vector<attachment::Turn>> seated_;
+  absl::btree_map<attachment::Program, Crew> crews_;
+  absl::flat_hash_map<NodeIndex, Lanes> lanes_;
+  std::vector<Waiting> waiting_;  // oldest first
+  Micros next_start_us_ = kNever;
+  Quarantine quarantine_;
+  TrackRecord track_record_;
+  SlowFrames slow_frames_;
+  ProcessShortage shortage_;
+  std::vector<Answered> answered_;
+};
+
+}  // namespace hollowmere::carrier

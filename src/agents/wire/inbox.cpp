@@ -1,0 +1,94 @@
+#include "wire/inbox.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/codec.h"
+
+namespace hollowmere::carrier {
+
+Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string_view bytes) {
+  const protocol::Frame& frame = head.label.frame;
+  const std::size_t from = head.offset;
+  const std::size_t to = from + bytes.size();
+  if (head.size > most_bytes(flow, frame.hop) || to > head.size)
+    throw DecodeError("a parcel is larger than its message may be");
+  if (head.same_as != 0) return copy_of_sibling(flow, head);
+
+  const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
+  Entry& entry = found->second;
+  if (entry.is_given_up) return {};
+  if (is_new) {
+    entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
+    entry.missing = head.size;
+    entry.lineage = head.lineage;
+    expiries_.emplace(deadline_of(flow, head.label), found->first);
+  }
+  const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
+  if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
+    throw DecodeError("a parcel does not fit the others of its message");
+  if (!bytes.empty()) std::memcpy(entry.payload.data() + from, bytes.data(), bytes.size());
+  if (!entry.filled.empty() && entry.filled.back().second == from) {
+    entry.filled.back().second = to;
+  } else {
+    entry.filled.emplace_back(from, to);
+  }
+  entry.missing -= bytes.size();
+  if (entry.missing > 0) return {};
+  Messages whole{Message{head.label, entry.payload, entry.lineage}};
+  for (Message& copy : std::exchange(entry.copies, {})) whole.push_back(std::move(copy));
+  if (flow.siblings->flows.size() == 1) entries_.erase(found);
+  return whole;
+}
+
+bool Inbox::has_gap_before(const ParcelHead& head) const {
+  const protocol::Frame& frame = head.label.frame;
+  const auto found = entries_.find({frame.release_us, frame.grant, frame.hop});
+  return head.offset > (found == entries_.end() ? 0 : found->second.payload.size() - found->second.missing);
+}
+
+bool Inbox::give_up(const Flow& flow, const ParcelHead& head) {
+  const protocol::Frame& frame = head.label.frame;
+  const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
+  if (is_new) expiries_.emplace(deadline_of(flow, head.label), found->first);
+  return !std::exchange(found->second, {.is_given_up = true}).is_given_up;
+}
+
+attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size) {
+  if (place.is_sink())
+    return host_.buffer_for({attachment::Role::sink, place.node->spec.id, flow.holding.spec->id}, size);
+  for (const std::size_t hop : place.next) {
+    if (!flow.legs[hop].is_link) return host_.buffer_for(stage_on(flow, hop), size);
+  }
+  return attachment::Buffer(size);
+}
+
+Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) {
+  const protocol::Frame& frame = head.label.frame;
+  for (const Flow* other : flow.siblings->flows) {
+    if (other->holding.id != head.same_as) continue;
+    const auto found = entries_.find({frame.release_us, head.same_as, head.same_hop});
+    if (found == entries_.end() || found->second.payload.size() != head.size) continue;
+    const StageSet behind = stages_behind(*flow.holding.spec, flow.places[frame.hop].message);
+    Entry& entry = found->second;
+    Message copy{head.label, entry.payload, entry.lineage.lent(head.same_as, frame.grant, behind)};
+    if (entry.missing == 0) return {std::move(copy)};
+    // The sender's host may need longer for a large frame than its slots last.
+    if (entry.copies.size() < flow.siblings->flows.size()) entry.copies.push_back(std::move(copy));
+  }
+  return {};
+}
+
+std::vector<protocol::Frame> Inbox::sweep(Micros now_plant) {
+  std::vector<protocol::Frame> incomplete;
+  for (; !expiries_.empty() && expiries_.begin()->first < now_plant; expiries_.erase(expiries_.begin())) {
+    const auto& [release_us, grant, hop] = expiries_.begin()->second;
+    const auto entry = entries_.extract(expiries_.begin()->second);
+    if (entry && entry.mapped().missing > 0)
+      incomplete.push_back({.grant = grant, .hop = hop, .release_us = release_us});
+  }
+  return incomplete;
+}
+
+}  // namespace hollowmere::carrier
