@@ -24,7 +24,7 @@ constexpr Micros kMs = kMillisecond;
 constexpr Micros kSlot = 125;
 
 // Over the second edge node, so many periods late.
-Install fallback_for(const Way& way, std::int32_t late) {
+Install late_fallback(const Way& way, std::int32_t late) {
   Way around = way;
   around.edge = kEdge2;
   Install install = changed(around.install(0), [&](Grant& grant, Spec&) {
@@ -645,7 +645,7 @@ TEST(RealFallbacks, NoGapIsLongerThanStated) {
         for (int boot = 0; boot < boots; ++boot) works.rig.restart(boot % 2 == 0 ? kEdge1 : kSw1);
         works.rig.run(50 * kMs);
         const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
-        const Install fallback = fallback_for(way, late);
+        const Install fallback = late_fallback(way, late);
         works.admit(way);
         works.start(fallback);
         works.rig.run(50 * kMs + boots * 1'100);
@@ -666,7 +666,7 @@ TEST(RealFallbacks, ALateOneCarriesTheFramesThatAShortPauseHasCost) {
   Works works;
   const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
   works.admit(way);
-  works.start(fallback_for(way, 6));
+  works.start(late_fallback(way, 6));
   works.rig.run(100 * kMs);
   works.rig.at(kEdge1).paused = true;
   works.rig.run(30 * kMs);
@@ -678,8 +678,8 @@ TEST(RealFallbacks, ALateOneCarriesTheFramesThatAShortPauseHasCost) {
 TEST(RealFallbacks, OneThatIsBeingReplacedDoesNotStandInTheWayOfItsSuccessorUpstream) {
   Works works;
   const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
-  const Install replaced = fallback_for(way, 8);
-  Install successor = changed(fallback_for(way, 4), [](Grant& grant, Spec&) {
+  const Install replaced = late_fallback(way, 8);
+  Install successor = changed(late_fallback(way, 4), [](Grant& grant, Spec&) {
     grant.kept_at = 0;
     for (Hop& hop : grant.hops) hop.runs.front().first += &hop == grant.hops.data() ? 4 * 80 + 2 : 2;
   });
@@ -705,7 +705,7 @@ TEST(RealFallbacks, TheKeptFramesOfAFailureThatLastsGoBeforeThoseOfOneThatIsOver
   for (const Way& way : {lasting, brief}) {
     works.admit(way);
     // They need the same slot of the last link.
-    works.start(changed(fallback_for(way, 6), [](Grant& grant, Spec&) { grant.hops.back().runs[0].first = 520; }));
+    works.start(changed(late_fallback(way, 6), [](Grant& grant, Spec&) { grant.hops.back().runs[0].first = 520; }));
   }
   const Micros from_us = works.rig.plant_time() + 100 * kMs;
   works.carriers.answer = [&](const Carriers::Called& call) {
@@ -742,7 +742,7 @@ TEST(RealFallbacks, OneCarriesForAsLongAsItsTwinsProgramIsGone) {
       Works works(one_process);
       const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
       works.admit(way);
-      works.start(fallback_for(way, late));
+      works.start(late_fallback(way, late));
       const auto spare_calls = [&] {
         return std::ranges::count(works.carriers.calls, "edge2", [](auto& call) { return call.program.node; });
       };
@@ -771,7 +771,7 @@ TEST(RealFallbacks, AStageThatFailsOrOverrunsCostsNoMoreThanTheStatedGap) {
       SCOPED_TRACE(testing::Message() << static_cast<int>(sick.cause) << " " << late);
       Works works;
       const Way way = attached({.deadline_us = 10 * kPeriod, .protection = Protection::edge});
-      const Install fallback = fallback_for(way, late);
+      const Install fallback = late_fallback(way, late);
       works.admit(way);
       works.start(fallback);
       works.rig.run(100 * kMs);

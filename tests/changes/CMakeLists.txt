@@ -1,8 +1,4 @@
-add_executable(change_rules_test EXCLUDE_FROM_ALL rules_test.cpp outcomes_test.cpp evidence_test.cpp
-                                                  revocations_test.cpp conditions_test.cpp)
-target_include_directories(change_rules_test PRIVATE ..)
-target_link_libraries(change_rules_test PRIVATE hm_ledger GTest::gmock GTest::gtest_main)
-add_dependencies(tests change_rules_test)
+add_test_program(change_rules_test ${CMAKE_CURRENT_SOURCE_DIR} LIBRARIES hm_ledger)
 add_test(NAME changes.rules COMMAND change_rules_test)
 
 add_library(change_sequences_parts OBJECT EXCLUDE_FROM_ALL sequences.cpp shop.cpp shop_rules.cpp)

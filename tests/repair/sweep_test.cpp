@@ -99,9 +99,9 @@ TEST(Connectivity, SaysTheSameFromNearbyAsFromTheWholePlant) {
   for (std::size_t part = 0; part < made.plant->part_bound(); part += 23) tables->set_health(part, {Condition::failed});
   // One that has been asked often has no allowance left for looking nearby.
   const Connectivity surveyed(tables);
-  for (const Event& event : made.scenario) std::ignore = surveyed.why_cut_off(*event.chain);
+  for (const hollowmere::Event& event : made.scenario) std::ignore = surveyed.why_cut_off(*event.chain);
   std::size_t cut_off = 0;
-  for (const Event& event : made.scenario) {
+  for (const hollowmere::Event& event : made.scenario) {
     const std::optional<std::string> why = Connectivity(tables).why_cut_off(*event.chain);
     EXPECT_EQ(why, surveyed.why_cut_off(*event.chain));
     cut_off += why ? 1 : 0;

@@ -10,16 +10,14 @@ target_link_libraries(simulation_main PUBLIC simulation_parts)
 add_executable(simulation EXCLUDE_FROM_ALL)
 target_link_libraries(simulation PRIVATE simulation_main simulation_parts allocator)
 
-file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
-add_executable(scripts_test EXCLUDE_FROM_ALL ${scripts})
-target_link_libraries(scripts_test PRIVATE simulation_parts GTest::gmock GTest::gtest_main)
+add_test_program(scripts_test ${CMAKE_CURRENT_SOURCE_DIR} LIBRARIES simulation_parts)
 # Under ASan, on a busy machine, a quarter of them takes longer than one test may.
 foreach(index RANGE 23)
   add_test(NAME simulation.scripts.${index} COMMAND scripts_test)
   set_tests_properties(simulation.scripts.${index} PROPERTIES
                        ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=${index}")
 endforeach()
-add_dependencies(tests simulation scripts_test)
+add_dependencies(tests simulation)
 
 if(SANITIZE)
   set(runs 100)
