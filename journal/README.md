@@ -36,6 +36,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Aims and figures
 
 - [job-and-target](job-and-target.md): the job that the product is for, and what to measure.
+- [where-the-time-goes](where-the-time-goes.md): the main job at full size, phase by phase, beside its limits.
 - [baseline](baseline.md): the first whole version, against which later ones are measured.
 - [checks-of-0.5.0](checks-of-0.5.0.md): sanitizers, demos, fresh seeds and the outside check after the last fix.
 - [what-the-fixes-cost](what-the-fixes-cost.md): `bench` on 0.5.0 and 0.6.0, alternately.
