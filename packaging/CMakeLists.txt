@@ -9,6 +9,7 @@ install(FILES /usr/local/share/doc/open62541/LICENSE DESTINATION ${documents}/li
 install(FILES systemd/hollowmere-controller.service systemd/hollowmere-agent.service systemd/hollowmere-program@.service
         DESTINATION lib/systemd/system)
 install(FILES systemd/hollowmere.sysusers DESTINATION lib/sysusers.d RENAME hollowmere.conf)
+install(FILES systemd/hollowmere.sysctl DESTINATION lib/sysctl.d RENAME 10-hollowmere.conf)
 install(FILES prometheus/alerts.yml DESTINATION share/hollowmere)
 install(FILES ../sdk/hollowmere.h DESTINATION include)
 install(FILES ../sdk/hollowmere.py DESTINATION lib/python3/dist-packages)

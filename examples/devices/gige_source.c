@@ -66,7 +66,9 @@ struct camera {
   int64_t exposure_us, packet_delay_ns;
   int64_t set_up_us; /* the least time in which it was taken and set up, or 0 */
   guint packet_bytes;
-  guint64 last_id; /* of the last picture that was taken from the stream, or 0 */
+  guint64 last_id;  /* of the last picture that was taken from the stream, or 0 */
+  ArvBuffer* held;  /* the picture after a loss, while the sinks are told of that */
+  int is_caught_up; /* the last turn found no picture waiting */
   struct owed_pictures owed;
   struct arrivals arrivals;
   uint32_t pace_kbps;
@@ -88,11 +90,16 @@ G_GNUC_PRINTF(2, 3) G_NORETURN static void quit(int status, const char* format, 
   exit(status);
 }
 
-/* A fault that comes with every picture would flood the log. */
+/* A fault that comes with every picture would flood the log, but must not hide another. */
 static void complain(const char* words) {
   static int64_t quiet_until_us;
-  if (hm_now_us() < quiet_until_us) return;
-  quiet_until_us = hm_now_us() + 10000000;
+  static GHashTable* said;
+  if (!said) said = g_hash_table_new_full(g_str_hash, g_str_equal, g_free, NULL);
+  if (hm_now_us() >= quiet_until_us) {
+    quiet_until_us = hm_now_us() + 10000000;
+    g_hash_table_remove_all(said);
+  }
+  if (!g_hash_table_add(said, g_strdup(words))) return;
   fprintf(stderr, "hollowmere-gige-source: %s\n", words);
 }
 
@@ -161,11 +168,16 @@ static ArvGvDevice* device_of(const struct camera* camera) {
   return ARV_GV_DEVICE(arv_camera_get_device(camera->control));
 }
 
+static void close_stream(struct camera* camera) {
+  g_clear_object(&camera->held);
+  g_clear_object(&camera->stream);
+}
+
 /* A camera may number its pictures anew at each start, and an old stream would drop them as late. Returns the bytes of
  * a picture. */
 static guint open_stream(struct camera* camera) {
   GError* error = NULL;
-  g_clear_object(&camera->stream);
+  close_stream(camera);
   camera->last_id = 0;
   camera->owed.count = camera->arrivals.count = 0;
   const guint bytes = arv_camera_get_payload(camera->control, &error);
@@ -219,7 +231,7 @@ static void leave_camera(struct camera* camera) {
   camera->heartbeat_us = 0;
   if (camera->is_running) arv_camera_stop_acquisition(camera->control, NULL);
   camera->is_running = 0;
-  g_clear_object(&camera->stream);
+  close_stream(camera);
   arv_gv_device_leave_control(device_of(camera), NULL);
 }
 
@@ -332,6 +344,7 @@ static int note_id(struct camera* camera, ArvBuffer* picture) {
 }
 
 static void discard_waiting_pictures(struct camera* camera) {
+  if (camera->held) arv_stream_push_buffer(camera->stream, g_steal_pointer(&camera->held));
   for (ArvBuffer* old; (old = arv_stream_try_pop_buffer(camera->stream));) {
     note_id(camera, old);
     arv_stream_push_buffer(camera->stream, old);
@@ -423,13 +436,16 @@ static void send_waiting(struct hm_program* source, const struct hm_turn* turn, 
     complain("the camera was stopped for a moment, so pictures may be missing");
     return hm_fail(source);
   }
-  ArvBuffer* picture = arv_stream_try_pop_buffer(camera->stream);
+  const int was_held = camera->held != NULL, was_caught_up = camera->is_caught_up;
+  ArvBuffer* picture = was_held ? g_steal_pointer(&camera->held) : arv_stream_try_pop_buffer(camera->stream);
+  camera->is_caught_up = !picture;
   if (!picture) return hm_skip(source);
-  if (note_id(camera, picture))
+  if (was_held || note_id(camera, picture))
     return send_picture(source, turn, camera, picture, exposed_at(&camera->arrivals, picture, camera->exposure_us));
   complain("pictures were lost; the camera may be faster than the chain");
-  arv_stream_push_buffer(camera->stream, picture);
-  discard_waiting_pictures(camera);
+  camera->held = picture;
+  /* A backlog would lose the next pictures too. But those that have come since the last turn are fresh. */
+  if (!was_caught_up) discard_waiting_pictures(camera);
   hm_fail(source);
 }
 

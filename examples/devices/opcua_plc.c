@@ -299,8 +299,16 @@ static void take_back_if_lost(UA_Client* unused, void* data) {
   write->is_taken_back = reset(server_socket());
 }
 
+/* A server may hang up on a message that is too long, and its reason can be lost with the connection. */
+static int is_too_long(UA_StatusCode status, int is_longest_yet) {
+  return status == UA_STATUSCODE_BADREQUESTTOOLARGE || status == UA_STATUSCODE_BADENCODINGLIMITSEXCEEDED ||
+         status == UA_STATUSCODE_BADTCPMESSAGETOOLARGE ||
+         (is_longest_yet &&
+          (status == UA_STATUSCODE_BADCONNECTIONCLOSED || status == UA_STATUSCODE_BADSECURECHANNELCLOSED));
+}
+
 /* Writes so many variables in one request. */
-static enum outcome write_variables(struct plc* plc, size_t first, size_t count) {
+static enum outcome write_variables(struct plc* plc, size_t first, size_t count, int is_longest_yet) {
   /* Nor may the kernel go on sending the write after this process has died. */
   const struct linger not_at_all = {.l_onoff = 1, .l_linger = 0};
   setsockopt(server_socket(), SOL_SOCKET, SO_LINGER, &not_at_all, sizeof not_at_all);
@@ -311,8 +319,14 @@ static enum outcome write_variables(struct plc* plc, size_t first, size_t count)
   UA_WriteResponse response = UA_Client_Service_write(plc->client, request);
   UA_Client_removeCallback(plc->client, timer);
   write.is_taken_back |= has_lost_session(response.responseHeader.serviceResult);
-  if (!write.is_taken_back) require_answer(plc, response.responseHeader.serviceResult);
   enum outcome outcome = write.is_taken_back ? TAKEN_BACK : WRITTEN;
+  if (outcome == WRITTEN && is_too_long(response.responseHeader.serviceResult, is_longest_yet)) {
+    snprintf(plc->refusal, sizeof plc->refusal, "a result is longer than the messages that the server takes");
+    outcome = REFUSED;
+    UA_Client_disconnectSecureChannel(plc->client);
+    require_answer(plc, UA_Client_connect(plc->client, plc->options->server));
+  }
+  if (outcome == WRITTEN) require_answer(plc, response.responseHeader.serviceResult);
   for (size_t index = 0; index < count && outcome == WRITTEN; ++index) {
     const UA_StatusCode status =
         index < response.resultsSize ? response.results[index] : UA_STATUSCODE_BADUNKNOWNRESPONSE;
@@ -330,7 +344,9 @@ enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, 
   const UA_Variant* variable = &plc->writes[values].value.value;
   fill_values(plc, values, result, length);
   memcpy(variable->data, &cause, bytes_of(variable));
-  return write_variables(plc, 0, values + 1);
+  const enum outcome outcome = write_variables(plc, 0, values + 1, length > plc->longest_written);
+  if (outcome == WRITTEN && length > plc->longest_written) plc->longest_written = length;
+  return outcome;
 }
 
 int holds_last_verdict(struct plc* plc) {
@@ -351,5 +367,5 @@ int holds_last_verdict(struct plc* plc) {
 enum outcome write_counter(struct plc* plc, uint64_t count) {
   const UA_Variant* variable = &plc->writes[plc->options->values + 1].value.value;
   memcpy(variable->data, &count, bytes_of(variable));
-  return write_variables(plc, plc->options->values + 1, 1);
+  return write_variables(plc, plc->options->values + 1, 1, 0);
 }

@@ -22,6 +22,7 @@ struct plc {
   UA_Client* client;
   UA_WriteValue writes[MOST_VALUES + 2]; /* each has its variable's own type and size */
   size_t result_bytes;                   /* that the values take, apart from a ByteString */
+  size_t longest_written;                /* the bytes of the longest result that the server has taken */
   uint64_t counter_mask;                 /* the bits that the counter's type has */
   char refusal[512];                     /* of the last write that was REFUSED */
   const struct hm_turn* result;          /* for which the writes are made, or NULL */

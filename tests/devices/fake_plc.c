@@ -112,6 +112,7 @@ int main(int count, char** arguments) {
   }
   config.serverUrls[0] = UA_STRING_ALLOC("opc.tcp://127.0.0.1:4840");
   config.tcpReuseAddr = true;
+  if (getenv("MESSAGE_BYTES")) config.tcpMaxMsgSize = atoi(getenv("MESSAGE_BYTES"));
   UA_Server* server = UA_Server_newWithConfig(&config);
   add(server, "Reject", UA_TYPES_BOOLEAN, 0, UA_ACCESSLEVELMASK_WRITE);
   add(server, "Box", UA_TYPES_INT16, 4, UA_ACCESSLEVELMASK_WRITE);

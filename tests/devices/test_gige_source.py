@@ -177,6 +177,15 @@ class GigeSource(bench.Bench):
         words = self.heard(None, 1)
         self.assertGreaterEqual(sum(word["cause"] not in (None, "nothing") for word in words), 2, words)
 
+    def test_n2340_a_burst_that_overflows_the_buffers_does_not_cost_the_next_bursts(self):
+        self.run_chain("--set", "AcquisitionFrameRate=1 ExposureTimeAbs=100", quirks=["--burst", 6])
+        wait_for(lambda: len(self.camera_log("block")) > 30, "five bursts")
+        words = self.heard("failed", 1)
+        exposed = [line["exposed"] for line in self.camera_log("block")]
+        numbers = [exposed.index(word["exposed_us"]) for word in words if not word["cause"]]
+        self.assertEqual(numbers, sorted(set(numbers)))
+        self.assertGreaterEqual(len({number // 6 for number in numbers}), 3, words)
+
     def test_n1707_a_camera_may_number_its_pictures_anew_when_it_starts_again(self):
         self.run_chain("--set", "AcquisitionFrameRate=8", quirks=["--ids-anew"])
         self.heard(None, 30)

@@ -63,12 +63,12 @@ class OpcuaSink(bench.Bench):
         before = len(self.writes())
         wait_for(lambda: sum(write["Cause"] == cause for write in self.writes()[before:]) >= count, f"cause {cause}")
 
-    def run_chain(self, source=SOURCE, values=("Reject", "Box", "Rest"), **environment):
+    def run_chain(self, source=SOURCE, values=("Reject", "Box", "Rest"), size=100, **environment):
         self.server = self.start_fake(**environment)
         self.cluster = self.start(bench.plant(), controllers=1, agents=1)
         self.spawn("source", sys.executable, "-c", source)
         sink = self.sink(values=values)
-        self.cluster.put(bench.chain(100))
+        self.cluster.put(bench.chain(size))
         self.await_cause(OK, 6)
         return sink
 
@@ -133,6 +133,14 @@ class OpcuaSink(bench.Bench):
             self.assertEqual((write["Small"][0], number), (number % 3 * 5, number) if write["Cause"] == OK else (0, 0))
         self.assertIsNone(sink.poll())
         self.assertIn("cannot write ns=1;s=Small: BadOutOfRange", "".join(self.lines("program")))
+
+    def test_n2341_a_result_that_is_longer_than_the_servers_messages_is_written_as_failed(self):
+        sink = self.run_chain(source_of("bytes(300_000 if number % 4 == 3 else 20)"), ("Rest",), size=300_000,
+                              MESSAGE_BYTES="65536")
+        self.await_cause(FAILED, 2)
+        self.await_cause(OK, 2)
+        self.assertIsNone(sink.poll())
+        self.assertIn("longer than the messages", "".join(self.lines("program")))
 
     def test_n1893_results_that_the_plc_does_not_get_count_as_missed(self):
         self.start_fake()

@@ -19,6 +19,7 @@ parser.add_argument("--drop", type=int, nargs="*", default=[], help="the picture
 parser.add_argument("--ids-anew", action="store_true", help="number the pictures from 1 at each start")
 parser.add_argument("--clock", action="store_true", help="stamp the pictures by a clock of its own")
 parser.add_argument("--queues", action="store_true", help="obey triggers that come while it is busy")
+parser.add_argument("--burst", type=int, default=1, help="take so many pictures at a time, 2 ms apart")
 QUIRKS = parser.parse_args()
 ADDRESS = "127.0.0.1"
 ARAVIS = ctypes.CDLL("libaravis-0.8.so.0")
@@ -56,6 +57,8 @@ def stream():
             triggered.clear()
             if QUIRKS.queues and not triggers:
                 continue
+        elif block % QUIRKS.burst:
+            time.sleep(0.002)
         else:
             time.sleep(-time.monotonic() % (register(FRAME_US) / 1e6))
         if not register(ACQUIRING):

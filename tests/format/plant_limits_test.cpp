@@ -56,6 +56,18 @@ TEST_F(PlantLimit, OnThePortsOfAPassiveSwitch) {
   EXPECT_THAT(refusal(), HasSubstr("2048 links of one node"));
 }
 
+TEST_F(PlantLimit, N2343OnZonesThatDifferOnlyInTheirCaseUnlessTheClusterHasThem) {
+  add({.kind = NodeKind::edge, .zone = "east", .lanes = 1}, testing::kSwitch);
+  add({.kind = NodeKind::edge, .zone = "West", .lanes = 1}, testing::kSwitch);
+  EXPECT_EQ(refusal(), "");
+  const Plant before(layout);
+  add({.kind = NodeKind::edge, .zone = "East", .lanes = 1}, testing::kSwitch);
+  EXPECT_THAT(refusal(), ::testing::AllOf(HasSubstr(R"("east")"), HasSubstr(R"("East")")));
+  EXPECT_THAT(refusal(&before), HasSubstr("differ only in their case"));
+  const Plant stored(layout);
+  EXPECT_EQ(refusal(&stored), "");
+}
+
 TEST_F(PlantLimit, OnPassiveSwitches) {
   add_row_of_switches(20'001);
   EXPECT_THAT(refusal(), HasSubstr("20000 passive switches"));

@@ -1,5 +1,8 @@
 #include "format/plant_limits.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <algorithm>
 
@@ -93,10 +96,32 @@ constexpr std::array<Limit<Plant>, 2> kLimitsOfWays{{
     {steps_to_choose_probes, 150'000'000, "links", "steps of the search for the ways that watch its passive switches"},
 }};
 
+bool has_zone(const Layout& layout, const std::string& zone) {
+  return std::ranges::any_of(layout.nodes, [&](const Node& node) { return !node.removed && node.zone == zone; });
+}
+
+// One room under two spellings would count as two, and a chain's fallback could lie in the room that it is to outlast.
+void check_spelling_of_zones(const Layout& layout, const Layout* stored) {
+  absl::flat_hash_map<std::string, const Node*> first_in_zone;
+  absl::flat_hash_set<std::string_view> seen;
+  for (const Node& node : layout.nodes) {
+    if (node.removed || !seen.insert(node.zone).second) continue;
+    const auto [entry, is_new] = first_in_zone.emplace(absl::AsciiStrToLower(node.zone), &node);
+    const Node& first = *entry->second;
+    if (is_new || (stored != nullptr && has_zone(*stored, first.zone) && has_zone(*stored, node.zone))) continue;
+    throw InputError(fmt::format(R"(nodes: the zones "{}" of "{}" and "{}" of "{}" differ only in their case; )"
+                                 "spell one zone alike, or give two zones different names",
+                                 first.zone, first.id, node.zone, node.id),
+                     "nodes");
+  }
+}
+
 }  // namespace
 
 void PlantLimits::check_parts(const Layout& layout) const {
-  for (const auto& limit : kLimitsOfParts) limit.check(layout, stored_ != nullptr ? &stored_->layout() : nullptr);
+  const Layout* stored = stored_ != nullptr ? &stored_->layout() : nullptr;
+  for (const auto& limit : kLimitsOfParts) limit.check(layout, stored);
+  check_spelling_of_zones(layout, stored);
 }
 
 void PlantLimits::check_ways(const Plant& plant) const {
