@@ -5,7 +5,7 @@ date, so [the manual](../README.md#documentation) has the last word on what the 
 "The contract" in these pages is what the manual has as [the promises](../docs/promises.md) and [the rules of grants](../docs/model.md).
 
 Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
-[Known issues](../README.md#known-issues) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
+[Known issues](../docs/known-issues.md) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
 
 ## Rules that ended a family of bugs
 
