@@ -34,8 +34,8 @@ check() {
         each 'web/*.js' -- .ci/node_modules/.bin/eslint --config .ci/eslint.config.mjs --max-warnings 0
       ;;
     tidy)
-      # The frozen code never changes, and its files have no compile commands of their own.
-      each '*.cpp' ':!converter/frozen' -- -n 1 -P "$jobs" python3 -B scripts/tidy.py "$build" 2>&1 |
+      # The frozen code never changes. Its files have no compile commands of their own, nor has clang-tidy's plugin.
+      each '*.cpp' ':!converter/frozen' ':!scripts' -- -n 1 -P "$jobs" python3 -B scripts/tidy.py "$build" 2>&1 |
         sed '/^[0-9]* warnings\? generated\.$/d'
       ;;
     *) false ;;

@@ -9,7 +9,7 @@ declare -A packages=(
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
   [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool python3-torch strace systemd"
   [devices]="gcc make pkgconf libaravis-dev libusb-1.0-0-dev libopen62541-1.4-dev libssl-dev"
-  [lint]="git clang-format-16 clang-tidy-16 flake8 mypy shellcheck npm"
+  [lint]="git clang-format-16 clang-tidy-16 libclang-16-dev llvm-16-dev flake8 mypy shellcheck npm"
   [package]="dpkg-dev file"
   [demo-real]="python3-opencv python3-numpy libmodbus-dev mbpoll iproute2 nftables procps"
   [bench]="python3-pulp coinor-cbc"
