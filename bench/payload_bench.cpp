@@ -80,7 +80,7 @@ class Bare {
 };
 
 // An agent whose only program answers at once, from memory that it keeps.
-struct End final : carrier::Host {
+struct End final : carrier::Host, carrier::Network {
   explicit End(Buffer bytes) : memory(std::move(bytes)) { socket.open(keys, contact); }
 
   void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
@@ -104,7 +104,7 @@ struct End final : carrier::Host {
   net::KeyPair keys;
   agent_host::PayloadSocket socket{loop, {"127.0.0.1", 0}};
   std::string contact = net::Contact{{"127.0.0.1", socket.port()}, socket.port(), keys.public_key()}.text();
-  carrier::Carrier core{{}, *this};
+  carrier::Carrier core{{}, *this, *this};
   attachment::Events answers;
   std::uint64_t results = 0;
   bool has_sent = false;

@@ -25,7 +25,7 @@ bool is_frame_of(Micros instance_us, const Buffer& bytes) {
 
 }  // namespace
 
-class Carriers::Machine final : public carrier::Host {
+class Carriers::Machine final : public carrier::Host, public carrier::Network {
  public:
   Machine(Carriers& all, std::string address) : all_(all), address_(std::move(address)) {}
 
@@ -122,7 +122,7 @@ class Carriers::Machine final : public carrier::Host {
   std::vector<attachment::Taken> taken_;
 
  public:
-  carrier::Carrier core{all_.settings_, *this};
+  carrier::Carrier core{all_.settings_, *this, *this};
   std::multimap<Micros, std::pair<std::string, std::string>> parcels;  // with their senders
 };
 

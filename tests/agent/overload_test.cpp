@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "dispatch/shedder.h"
 #include "works.h"
 
 namespace hollowmere::agent {

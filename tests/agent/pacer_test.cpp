@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "agent/marking.h"
+#include "dispatch/pacer_claims.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
 #include "support/known.h"
-#include "wire/pacers.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -109,19 +109,9 @@ TEST_F(Marks, U17ComeBackAfterASilenceThoughNoControllerWorks) {
   expected_failure("U17", run(kSecond, false, false) > 0);
 }
 
-struct IdleHost final : Host {
-  void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
-            std::span<const std::byte> /*payload*/) override {}
-  Micros flush() override { return 0; }
-  attachment::Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return {}; }
-  void call(const attachment::Program& /*program*/, attachment::Turn /*turn*/) override {}
-  void deliver(const attachment::Program& /*sink*/, attachment::Result /*result*/) override {}
-};
-
 // The successor only names the frame that the first grant sends.
 TEST(Pacers, ASuccessorOnTheFirstWayGivesItsPacerBackToTheFirstGrant) {
-  IdleHost host;
-  Pacers pacers(host);
+  PacerClaims pacers;
   dataplane::Port port{.way = protocol::WayView{.a = 0, .b = 1}};
   Flow flow{.places = {{}, {}}, .legs = {{.port = &port}}, .deadline_us = 1'000, .path = {0, 1}};
   flow.holding.grant = std::make_shared<const Grant>(Grant{.hops = {Hop{}}});

@@ -21,9 +21,6 @@ class StalledSink final : public Host {
   std::map<Micros, Micros> leases;  // by name
 
  private:
-  void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
-            std::span<const std::byte> /*payload*/) override {}
-  Micros flush() override { return 0; }
   attachment::Buffer buffer_for(const attachment::Program& /*program*/, std::size_t /*size*/) override { return {}; }
   void call(const attachment::Program& /*program*/, attachment::Turn /*turn*/) override {}
   void deliver(const attachment::Program& /*sink*/, attachment::Result /*result*/) override {}

@@ -12,7 +12,7 @@ namespace {
 
 using attachment::Buffer;
 
-struct Programs final : carrier::Host {
+struct Programs final : carrier::Host, carrier::Network {
   void send(const std::string& /*to*/, const net::DatagramRoute& /*route*/, std::string_view /*head*/,
             std::span<const std::byte> payload) override {
     CHECK(payload.size() <= carrier::kMostParcelPayload);
@@ -50,7 +50,7 @@ void run_carrier(std::string_view script, bool has_edge) {
       slice.ports.push_back({node, port.link, plant.links()[port.link], is_here(port.to) ? "here" : "far"});
   }
   Programs programs;
-  carrier::Carrier core({}, programs);
+  carrier::Carrier core({}, programs, programs);
   Micros now = 10'000;
   core.obey(carrier::SetClock{.serving = true}, now);
   core.obey(slice, now);

@@ -25,7 +25,7 @@ Machine::Machine(World& world, Process& process, Programs& programs, NodeIndex n
       programs_(programs),
       node_(node),
       send_(std::move(send)),
-      core_({world.bits()}, *this),
+      core_({world.bits()}, *this, *this),
       lane_free_at_(lanes) {}
 
 void Machine::obey(const std::vector<carrier::Order>& orders) {

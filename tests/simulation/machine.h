@@ -14,7 +14,7 @@ namespace hollowmere::simulation {
 
 // What runs beside one agent for attached chains: its real carrier core, as on a thread of its own, and the calls of
 // the users' programs. It lives, pauses and dies with the agent's process.
-class Machine final : private carrier::Host {
+class Machine final : private carrier::Host, private carrier::Network {
  public:
   using Send = std::function<void(const std::string& to, std::string parcel)>;
   struct Sent {

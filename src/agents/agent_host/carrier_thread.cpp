@@ -67,11 +67,11 @@ struct Mailbox {
 };
 
 // The thread's own side.
-class Runner final : private carrier::Host {
+class Runner final : private carrier::Host, private carrier::Network {
  public:
   Runner(const carrier::Settings& settings, Mailbox& mailbox, PayloadSocket& socket, Attachments* programs,
          const StateFiles* states)
-      : mailbox_(mailbox), socket_(socket), programs_(programs), states_(states), carrier_(settings, *this) {}
+      : mailbox_(mailbox), socket_(socket), programs_(programs), states_(states), carrier_(settings, *this, *this) {}
 
   void run() {
     for (Ready ready{.orders = true}; !mailbox_.stopping; ready = wait()) {

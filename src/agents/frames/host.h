@@ -2,12 +2,10 @@
 
 #include <cstddef>
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "attachment/attachments.h"
-#include "net/datagram_route.h"
 
 namespace hollowmere::carrier {
 
@@ -20,19 +18,9 @@ class Shelf {
   virtual void write(std::string_view bytes) = 0;
 };
 
-// What the carrier needs of the world. No call waits, or calls back.
+// What the carrier needs of its machine, apart from the network. No call waits, or calls back.
 class Host {
  public:
-  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken.
-  virtual void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
-                    std::span<const std::byte> payload) = 0;
-  // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
-  // all parcels have left.
-  virtual Micros flush() = 0;
-  // A paced packet is due to leave or to come at about that time of the host's clock, and must not find its core
-  // asleep.
-  virtual void stay_awake(Micros /*until*/) {}
-
   // These are Attachments' calls of the same names.
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;

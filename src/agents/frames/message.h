@@ -101,7 +101,7 @@ struct ParcelHead {
   std::uint32_t number = 0;     // among those whose loss counts against that link; 0 for the others
   // It is no part of a message. Without bytes it goes upstream: the receiver is overloaded, and wants only news of the
   // grant's next few messages. With bytes it is a keeper's notice, on its way to the witnesses
-  // (carrier/witnessing.cpp).
+  // (dispatch/witnessing.h).
   bool is_notice = false;
   PACKED_FIELDS;
 };

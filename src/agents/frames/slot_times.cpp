@@ -35,6 +35,11 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
   return pieces;
 }
 
+std::size_t place_of_program(const Flow& flow, std::size_t source) {
+  const auto& next = flow.places[source].next;
+  return !next.empty() && is_stretch(flow.legs[next.front()]) ? next.front() + 1 : source;
+}
+
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
   Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
   for (const std::size_t hop : flow.places[place].next)

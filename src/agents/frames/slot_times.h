@@ -19,6 +19,9 @@ using Pieces = absl::InlinedVector<Piece, 2>;
 // segment. Never empty.
 Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_bytes, Micros slot_us);
 
+// Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
+std::size_t place_of_program(const Flow& flow, std::size_t source);
+
 // The latest time at which the frame can reach that place of the path and still be served.
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
 // The same for a stage's result, but served on every branch that leaves there.

@@ -1,16 +1,15 @@
-// What the carrier shows the witnesses of states: each return, and a keeper's notices (Keeper::notice_of).
+#include "dispatch/witnessing.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/codec.h"
-#include "carrier/carrier.h"
 #include "dataplane/budget.h"
 
 namespace hollowmere::carrier {
 
 // A node must witness a state also while no frame comes for its stage, or the keeper would have the only copy.
-void Carrier::show_witness(const Flow& flow, Message returned) {
+void Witnessing::show_witness(const Flow& flow, Message returned) {
   const auto is_link = [&](std::uint32_t hop) { return flow.legs[hop].is_link; };
   if (std::ranges::all_of(flow.places[returned.label.frame.hop].next, is_link)) return;
   StageStates states = take_states(flow, returned);
@@ -19,8 +18,8 @@ void Carrier::show_witness(const Flow& flow, Message returned) {
 
 // The next return would tell them too, but the keeper's machine may die before that. So a notice takes the way of the
 // returns at once, on each of the chain's grants. Like news, it needs no slot. One witness that hears it is enough.
-void Carrier::tell_witnesses(Witness::Key keeper, const Recollection& notice) {
-  for (const Flow* flow : flows_.all()) {
+void Witnessing::tell_witnesses(Witness::Key keeper, const Recollection& notice) {
+  for (const Flow* flow : table_.flows.all()) {
     if (flow->grant().chain != keeper.first || flow->removed()) continue;
     for (std::uint32_t place = 0; place < flow->places.size(); ++place) {
       const bool is_keeper =
@@ -30,12 +29,11 @@ void Carrier::tell_witnesses(Witness::Key keeper, const Recollection& notice) {
   }
 }
 
-void Carrier::take_notice(std::string_view from, const protocol::Frame& frame, std::string_view bytes) {
-  const Flow* flow = flow_at_place(frame);
+void Witnessing::take_notice(std::string_view from, const protocol::Frame& frame, std::string_view bytes) {
+  const Flow* flow = table_.flow_at_place(frame);
   if (flow == nullptr) return;
   const dataplane::Port* entry = flow->places[frame.hop].entry;
-  if (entry == nullptr || entry->channel == nullptr || entry->channel->address() != from ||
-      !is_state_return(*flow, frame.hop))
+  if (!leads_to(entry, from) || !is_state_return(*flow, frame.hop))
     throw DecodeError("a keeper's notice is from the wrong neighbour");
   auto told = decode<Recollection>(bytes);
   const Recollection notice{.chosen = std::move(told.chosen), .endings = std::move(told.endings)};
@@ -45,20 +43,21 @@ void Carrier::take_notice(std::string_view from, const protocol::Frame& frame, s
   if (notice.chosen.size() > kMaxGraphStages || notice.endings.size() > kMostKeptStates ||
       !std::ranges::all_of(notice.chosen, makes_sense))
     throw DecodeError("a keeper's notice makes no sense");
-  if (entry->is_one_way || !is_lost_on(*entry)) pass_notice(*flow, frame.hop, notice);
+  if (entry->is_one_way || !injector_.is_lost_on(*entry)) pass_notice(*flow, frame.hop, notice);
 }
 
-void Carrier::pass_notice(const Flow& flow, std::uint32_t place, const Recollection& notice) {
+void Witnessing::pass_notice(const Flow& flow, std::uint32_t place, const Recollection& notice) {
   for (const std::uint32_t hop : flow.places[place].next) {
     const Flow::Leg& leg = flow.legs[hop];
-    if (dataplane::is_stopped(leg.node) || (leg.is_link && is_lost_on(*leg.port))) continue;
+    if (dataplane::is_stopped(leg.node) || (leg.is_link && injector_.is_lost_on(*leg.port))) continue;
     if (!leg.is_link) {
       witness_.note({flow.grant().chain, source_of(flow.places[place].message)}, notice);
     } else if (leg.port->twin != nullptr) {
       pass_notice(flow, hop + 1, notice);
     } else {
       const std::string bytes = encode(notice);
-      transmit(*leg.port, {.label = {{flow.holding.id, hop + 1}}, .is_notice = true}, std::as_bytes(std::span(bytes)));
+      exits_.transmit(*leg.port, {.label = {{flow.holding.id, hop + 1}}, .is_notice = true},
+                      std::as_bytes(std::span(bytes)));
     }
   }
 }

@@ -1,0 +1,84 @@
+#include "dispatch/arrivals.h"
+
+#include <utility>
+
+#include "base/codec.h"
+#include "protocol/grants.h"
+
+namespace hollowmere::carrier {
+namespace {
+
+using dataplane::Port;
+using protocol::Frame;
+
+// A neighbour's clock may be so far ahead.
+constexpr Micros kMostEarly = 100 * kMillisecond;
+
+}  // namespace
+
+void Arrivals::on_overflow() {
+  overflow_us_ = table_.now.plant;
+  traffic_.excuse_gaps();
+}
+
+void Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us) {
+  const Moment& now = table_.now;
+  const ParcelHead& head = parcel.head;
+  const Frame& frame = head.label.frame;
+  const Port* port = table_.fabric.port_named(head.link);
+  const bool is_test = frame.grant == 0;
+  if (leads_to(port, from) && (head.number != 0 || is_test)) traffic_.note_arrival(port->out, head.number, now.local);
+  if (head.is_notice && parcel.payload.empty()) return parts_.overload.take_refusal(from, frame);
+  if (head.is_notice) return parts_.witnessing.take_notice(from, frame, parcel.payload);
+  Flow* flow = table_.flow_at_place(frame);
+  if (flow == nullptr) return;
+  flow->parcel_local = now.local;
+  const Port* entry = flow->places[frame.hop].entry;
+  if (!leads_to(entry, from)) throw DecodeError("a parcel is from the wrong neighbour");
+  // These limits bound the memory that a neighbour can take.
+  if (frame.release_us > now.plant + kMostEarly ||
+      deadline_of(*flow, head.label) < now.plant - dataplane::kMaxCatchUp ||
+      protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
+    throw DecodeError("a parcel is of no current instance");
+
+  for (Message& message : messages_ended_by(*flow, parcel)) {
+    const Flow* own = table_.flow_at_place(message.label.frame);
+    if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr &&
+        (entry->is_one_way || !parts_.injector.is_lost_on(*entry)))
+      dispatcher_.cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
+  }
+}
+
+Inbox::Messages Arrivals::messages_ended_by(const Flow& flow, const Parcel& parcel) {
+  const ParcelHead& head = parcel.head;
+  const Frame& frame = head.label.frame;
+  Inbox::Messages messages;
+  if ((parts_.overload.refuses(flow, head) && !parcel.payload.empty()) ||
+      (overflow_us_ >= frame.release_us && inbox_.has_gap_before(head))) {
+    if (inbox_.give_up(flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
+  } else if (frame.fate == Fate::on_time && table_.now.plant <= deadline_of(flow, head.label)) {
+    messages = inbox_.add(flow, head, parcel.payload);
+    // The rest of a paced message follows in many small parcels, for each of which a sleeping core would have to wake.
+    if (messages.empty() && flow.places[frame.hop].entry->way) network_.stay_awake(table_.now.local);
+  } else if (head.same_as != 0 || head.offset + parcel.payload.size() == head.size) {
+    messages.emplace_back(Message{head.label, {}, head.lineage}).dropped_on = parcel.dropped_on;
+  }
+  return messages;
+}
+
+void Arrivals::sweep() {
+  for (const Frame& frame : inbox_.sweep(table_.now.plant)) {
+    const Flow* flow = table_.flow_at_place(frame);
+    if (flow == nullptr) continue;
+    if (overflow_us_ < frame.release_us) {
+      parts_.drop_notes.note_incomplete(*flow, frame);
+      continue;
+    }
+    // This host may have dropped the rest, so the sink must not count it as lost on a link.
+    Message news{{frame, frame.release_us}};
+    news.drop(Fate::host_lag);
+    dispatcher_.cross(*flow, std::move(news), table_.now.plant);
+  }
+}
+
+}  // namespace hollowmere::carrier

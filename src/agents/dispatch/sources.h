@@ -1,0 +1,33 @@
+#pragma once
+
+#include "dispatch/agenda.h"
+#include "dispatch/table.h"
+#include "ends/stints.h"
+#include "frames/host.h"
+#include "turns/calls.h"
+
+namespace hollowmere::carrier {
+
+// Decides when an instance begins: it gives each source its turn, and has each keeper return its states.
+class Sources {
+ public:
+  Sources(Table& table, Agenda& agenda, Stints& stints, Calls& calls, Host& host)
+      : table_(table), agenda_(agenda), stints_(stints), calls_(calls), host_(host) {}
+
+  void start(const Start& start);
+  void stop(Stop stop);
+  // After a step of the clock.
+  void restart();
+  void run(CallSource task);
+
+ private:
+  void schedule_turn(Flow& flow);
+
+  Table& table_;
+  Agenda& agenda_;
+  Stints& stints_;
+  Calls& calls_;
+  Host& host_;
+};
+
+}  // namespace hollowmere::carrier

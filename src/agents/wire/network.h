@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+#include "net/datagram_route.h"
+
+namespace hollowmere::carrier {
+
+// What the carrier needs of the network. No call waits, or calls back.
+class Network {
+ public:
+  // One parcel for a neighbour, named as in the Slice. It may be lost, or overtaken.
+  virtual void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
+                    std::span<const std::byte> payload) = 0;
+  // Reserved parcels may wait for this, so that those for one way are one write. Returns the host's clock, read after
+  // all parcels have left.
+  virtual Micros flush() = 0;
+  // A paced packet is due to leave or to come at about that time of the host's clock, and must not find its core
+  // asleep.
+  virtual void stay_awake(Micros /*until*/) {}
+
+ protected:
+  ~Network() = default;
+};
+
+}  // namespace hollowmere::carrier

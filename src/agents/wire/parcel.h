@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "frames/message.h"
+
+namespace hollowmere::carrier {
+
+// A parcel that has come from a neighbour.
+struct Parcel {
+  ParcelHead head;
+  std::string_view payload;
+  std::optional<protocol::HopEnds> dropped_on;
+};
+
+// The payload stays where it is. Throws DecodeError if the bytes make no sense.
+Parcel read_parcel(std::string_view bytes);
+
+}  // namespace hollowmere::carrier
