@@ -8,9 +8,9 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr std::string_view kPassive = R"({"cycle_us": 10000, "slot_us": 125,
+constexpr std::string_view kPassive = R"({"cycle_us": 10000, "slot_us": 125, "small_dscp": 48, "small_pcp": 6,
   "jitter": {"noisy": {"exponential_p99_us": 2000}, "port": {"table": [[5, 0.1], [25, 0]]}, "open": {"table": [[5, 1e-9]]}},
-  "nodes": [{"id": "cam", "kind": "device", "host": ["edge"], "stall": "port", "send_window_us": 20},
+  "nodes": [{"id": "cam", "kind": "device", "host": ["edge"], "stall": "port", "send_window_us": 20, "class": "small"},
             {"id": "sw", "kind": "switch", "passive": true, "buffer_bytes": 512000, "port_buffer_bytes": 128000},
             {"id": "edge", "kind": "edge", "lanes": 4, "stall": "noisy", "carry_mbps": 25000},
             {"id": "gate", "kind": "switch"}, {"id": "far", "kind": "edge", "lanes": 1},
@@ -24,6 +24,8 @@ TEST(PassivePlants, AreReadBackAsTheyWereWritten) {
   const Layout layout = read_layout(parse_json(kPassive));
   EXPECT_EQ(layout.nodes[1].port_buffer_bytes, 128'000);
   EXPECT_EQ(layout.links[0].other_bytes, 9'042);
+  EXPECT_EQ(layout.nodes[0].queue_class, QueueClass::small);
+  EXPECT_EQ(layout.packets.dscp_of(QueueClass::small), 48);
   std::string text;
   write_layout(text, layout);
   EXPECT_EQ(read_layout(parse_json(text)), layout);
@@ -32,6 +34,11 @@ TEST(PassivePlants, AreReadBackAsTheyWereWritten) {
 
 TEST(PassivePlants, AreRefusedWithTheFieldThatTheProofLacks) {
   for (const auto& [pointer, value, wanted] : std::initializer_list<std::array<std::string_view, 3>>{
+           {"/small_pcp", "", "small_dscp: the small class needs both"},
+           {"/small_dscp", "47", "small_dscp: must be in a higher class"},
+           {"/small_pcp", "5", "small_pcp: must be higher"},
+           {"/nodes/0/class", R"("tiny")", "nodes[0].class"},
+           {"/nodes/5/class", R"("large")", "nodes[5].class: only a device with a host"},
            {"/nodes/1/buffer_bytes", "", "nodes[1].buffer_bytes"},
            {"/nodes/1/buffer_bytes", "128", "nodes[1].buffer_bytes"},
            {"/nodes/1/port_buffer_bytes", "512001", "nodes[1].port_buffer_bytes"},
@@ -50,6 +57,12 @@ TEST(PassivePlants, AreRefusedWithTheFieldThatTheProofLacks) {
     const boost::json::value plant = edited(kPassive, pointer, value);
     EXPECT_THAT(complaint([&] { read_layout(plant); }), HasSubstr(wanted));
   }
+}
+
+TEST(PassivePlants, HaveSmallDevicesOnlyWithASmallClass) {
+  boost::json::value plant = edited(kPassive, "/small_dscp", "");
+  plant.as_object().erase("small_pcp");
+  EXPECT_THAT(complaint([&] { read_layout(plant); }), HasSubstr("nodes[0].class: the plant has no small class"));
 }
 
 TEST(PassivePlants, GiveADeviceOnAPassiveSwitchAnAgentOfItsOwn) {

@@ -5,6 +5,7 @@
 #include "analysis/hop_timing.h"
 #include "analysis/proof.h"
 #include "model/graph.h"
+#include "model/passive.h"
 #include "model/seats.h"
 #include "model/segment.h"
 #include "model/state.h"
@@ -119,7 +120,8 @@ class Follower {
     }
     if (hop.hop->is_paced() && hop.runs().size() != 1) return fmt::format("the segment on {} must have one run", link);
     if (hop.hop->pacing == Pacing::onward &&
-        (hop.after().front() + 1 != hop.index || hop.hop->runs != grant_.hops[hop.index - 1].runs))
+        (hop.after().front() + 1 != hop.index || hop.hop->runs != grant_.hops[hop.index - 1].runs ||
+         hop.hop->queue_class != grant_.hops[hop.index - 1].queue_class))
       return fmt::format("link {} does not go on with the segment before it", link);
     return std::nullopt;
   }
@@ -131,8 +133,12 @@ class Follower {
       const Node& node = plant_.nodes()[device];
       if (plant_.is_hosted(device) && std::ranges::count(node.hosts, other) == 0)
         return fmt::format("{} is no host of {}", plant_.nodes()[other].id, node.id);
+      if (plant_.is_hosted(device) && segment.queue_class() != class_of(node))
+        return fmt::format("{} is in the {} class, and its stretch is not", node.id, name_of(class_of(node)));
     }
     const std::string& from = plant_.nodes()[sender].id;
+    if (segment.queue_class() == QueueClass::small && !plant_.layout().packets.has_small_class())
+      return fmt::format("the segment from {} is in the small class, which the plant does not have", from);
     if (!way_of(plant_, segment)) {
       return fmt::format("the segment from {} to {} is not one of the ways that the switches' trees offer", from,
                          plant_.nodes()[receiver].id);

@@ -38,6 +38,19 @@ std::string read_mac(const Field& field) {
   return absl::AsciiStrToLower(text);
 }
 
+// Switches choose a queue by the upper three bits of a DSCP, so the small class needs higher ones than the large.
+void read_small_class(const Fields& plant, PacketFormat& packets) {
+  const auto dscp = plant.find("small_dscp");
+  const auto pcp = plant.find("small_pcp");
+  if (!dscp && !pcp) return;
+  if (!dscp || !pcp) (dscp ? dscp : pcp)->fail("the small class needs both small_dscp and small_pcp");
+  packets.small_dscp = dscp->integer<std::int32_t>(1, 63);
+  packets.small_pcp = pcp->integer<std::int32_t>(1, 7);
+  if (packets.small_dscp / 8 <= packets.dscp / 8)
+    dscp->fail(fmt::format("must be in a higher class of eight than the dscp of {}", packets.dscp));
+  if (packets.small_pcp <= packets.pcp) pcp->fail(fmt::format("must be higher than the pcp of {}", packets.pcp));
+}
+
 }  // namespace
 
 void read_network(const Fields& plant, Layout& layout, Mistakes& mistakes) {
@@ -51,7 +64,10 @@ void read_network(const Fields& plant, Layout& layout, Mistakes& mistakes) {
   read("dscp", layout.packets.dscp, 24, 63);
   read("pcp", layout.packets.pcp, 3, 7);
   read("max_trees", layout.max_trees, 1, kMaxTrees);
+  mistakes.attempt([&] { read_small_class(plant, layout.packets); });
 }
+
+QueueClass read_class(const Field& field) { return static_cast<QueueClass>(field.one_of({"large", "small"})); }
 
 void read_ports(const Fields& fields, Link& link, Mistakes& mistakes) {
   const auto read = [&](std::string_view key, auto& value, auto convert) {

@@ -8,8 +8,10 @@
 
 namespace hollowmere::format {
 
-// `mtu`, `dscp`, `pcp` and `max_trees`.
+// `mtu`, `dscp`, `pcp`, `small_dscp`, `small_pcp` and `max_trees`.
 void read_network(const Fields& plant, Layout& layout, Mistakes& mistakes);
+// The `class` of a hosted device or of a segment.
+QueueClass read_class(const Field& field);
 // A link's `a_port`, `b_port`, `address` and `mac`.
 void read_ports(const Fields& fields, Link& link, Mistakes& mistakes);
 // One entry of `trees`.

@@ -159,9 +159,10 @@ class LayoutReader {
       : folder_(std::move(folder)), remarks_(remarks) {}
 
   Layout read(const Field& field, const PlantLimits* limits = nullptr) && {
-    const Fields plant = mistakes_.fields_of(
-        field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us", "jitter_independent", "jitter",
-                "nodes", "links", "mtu", "dscp", "pcp", "max_trees", "trees", "description"});
+    const Fields plant =
+        mistakes_.fields_of(field, {"name", "cycle_us", "slot_us", "hyperperiod_us", "clock_error_us",
+                                    "jitter_independent", "jitter", "nodes", "links", "mtu", "dscp", "pcp",
+                                    "small_dscp", "small_pcp", "max_trees", "trees", "description"});
     mistakes_.attempt([&] { layout_.name = plant.find("name") ? plant.get("name").name() : ""; });
     mistakes_.attempt([&] { layout_.description = description_of(plant); });
     layout_.timing = read_timing(plant, mistakes_);
@@ -266,7 +267,7 @@ class LayoutReader {
     Mistakes mistakes;
     const Fields fields = mistakes.fields_of(
         field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "passive", "buffer_bytes",
-                "port_buffer_bytes", "stall", "send_window_us", "host", "carry_mbps", "description"});
+                "port_buffer_bytes", "stall", "send_window_us", "host", "class", "carry_mbps", "description"});
     Node& node = layout_.nodes.emplace_back();
     mistakes.attempt([&] { node.id = new_id(fields.get("id"), nodes_); });
     const bool has_kind = mistakes.attempt([&] {
@@ -331,6 +332,12 @@ class LayoutReader {
     read("host", [&](const Field& hosts) {
       if (node.kind != NodeKind::device) hosts.fail("only a device has a host, and this is not one");
       hosted_.emplace_back(nodes_.next);
+    });
+    read("class", [&](const Field& name) {
+      if (!fields.find("host")) name.fail("only a device with a host has a class, and this is not one");
+      node.queue_class = read_class(name);
+      if (node.queue_class == QueueClass::small && !layout_.packets.has_small_class())
+        name.fail("the plant has no small class: state small_dscp and small_pcp");
     });
     read("carry_mbps", [&](const Field& mbps) {
       if (fields.find("host")) mbps.fail("a device with a host runs no agent: declare this on its hosts");

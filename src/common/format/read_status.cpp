@@ -5,6 +5,7 @@
 #include "base/sorted.h"
 #include "format/listed_grants.h"
 #include "format/read.h"
+#include "format/read_network.h"
 #include "format/text.h"
 #include "model/graph.h"
 #include "model/protection.h"
@@ -82,7 +83,15 @@ void read_segment(const Fields& fields, const Plant& plant, Hop shared, std::vec
   const Items links = fields.get("links").items();
   if (links.empty()) fields.get("links").fail("needs at least one link");
   const auto queues = fields.find("queue_us");
-  if (queues && queues->items().size() != links.size()) queues->fail("must have one time for each link");
+  const bool is_listed = queues && queues->value().is_array();
+  if (is_listed && queues->items().size() != links.size())
+    queues->fail("must be one number, or have one time for each link");
+  const auto queue_us_of = [&](std::size_t index) -> std::uint16_t {
+    if (!queues) return kDefaultQueueUs;
+    if (is_listed) return queues->items()[index].integer<std::uint16_t>(1, kMaxQueueUs);
+    return index == 0 ? queues->integer<std::uint16_t>(1, kMaxQueueUs) : 0;
+  };
+  if (const auto name = fields.find("class")) shared.queue_class = read_class(*name);
   if (const auto pacer = fields.find("pacer")) shared.pacer = pacer->integer<std::uint16_t>(0, UINT16_MAX);
   if (shared.runs.size() != 1) fields.get("runs").fail("a segment must have one run");
   NodeIndex at = read_node(fields.get("from"), plant);
@@ -93,7 +102,7 @@ void read_segment(const Fields& fields, const Plant& plant, Hop shared, std::vec
     if (plant.from(hop.resource) != at)
       links[index].fail(fmt::format("does not leave {}", quote(plant.nodes()[at].id)));
     hop.pacing = index == 0 ? Pacing::first : Pacing::onward;
-    hop.queue_us = queues ? queues->items()[index].integer<std::uint16_t>(1, kMaxQueueUs) : kDefaultQueueUs;
+    hop.queue_us = queue_us_of(index);
     at = plant.to(hop.resource);
   }
 }

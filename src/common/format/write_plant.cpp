@@ -3,6 +3,7 @@
 
 #include "format/put.h"
 #include "format/write.h"
+#include "model/passive.h"
 
 namespace hollowmere::format {
 namespace {
@@ -34,6 +35,7 @@ void write_node(std::string& out, const Node& node, const Layout& layout) {
   if (node.stall) put(out, R"(,"stall":)", layout.profiles[*node.stall].name);
   if (node.send_window_us) put(out, R"(,"send_window_us":)", *node.send_window_us);
   put_ids(out, R"(,"host":)", node.hosts, layout.nodes);
+  if (node.queue_class) put(out, R"(,"class":)", name_of(*node.queue_class));
   if (node.carry_mbps) put(out, R"(,"carry_mbps":)", *node.carry_mbps);
   if (!node.description.empty()) put(out, R"(,"description":)", node.description);
   out += '}';
@@ -63,6 +65,10 @@ void put_network(std::string& out, const Layout& layout) {
   if (layout.packets.mtu != PacketFormat().mtu) put(out, R"(,"mtu":)", layout.packets.mtu);
   if (layout.packets.dscp != PacketFormat().dscp) put(out, R"(,"dscp":)", layout.packets.dscp);
   if (layout.packets.pcp != PacketFormat().pcp) put(out, R"(,"pcp":)", layout.packets.pcp);
+  if (layout.packets.has_small_class()) {
+    put(out, R"(,"small_dscp":)", layout.packets.small_dscp);
+    put(out, R"(,"small_pcp":)", layout.packets.small_pcp);
+  }
   if (layout.max_trees) put(out, R"(,"max_trees":)", *layout.max_trees);
   bool is_open = false;
   for (const Link& link : layout.links) {

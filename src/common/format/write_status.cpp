@@ -6,6 +6,7 @@
 #include "format/listed_grants.h"
 #include "format/put.h"
 #include "format/write.h"
+#include "model/passive.h"
 #include "model/segment.h"
 #include "model/waits.h"
 #include "model/ways.h"
@@ -28,7 +29,12 @@ void open_segment(std::string& out, const Segment& segment, const Plant& plant) 
   put(out, R"({"from":)", plant.nodes()[segment.sender(plant)].id);
   write_list(out += R"(,"links":)", segment.hops,
              [&](const Hop& hop) { write_string(out, plant.part_id(part_of(hop.resource))); });
-  write_list(out += R"(,"queue_us":)", segment.hops, [&](const Hop& hop) { write_number(out, +hop.queue_us); });
+  if (segment.lists_its_queues() && segment.hops.size() > 1) {
+    write_list(out += R"(,"queue_us":)", segment.hops, [&](const Hop& hop) { write_number(out, +hop.queue_us); });
+  } else {
+    put(out, R"(,"queue_us":)", segment.allowance_us());
+  }
+  if (segment.queue_class() != QueueClass::large) put(out, R"(,"class":)", name_of(segment.queue_class()));
   put(out, R"(,"pacer":)", +segment.hops.front().pacer);
   if (const std::optional<Way> way = way_of(plant, segment)) put(out, R"(,"tree":)", +way->tree);
 }

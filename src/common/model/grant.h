@@ -37,13 +37,16 @@ struct Hop {
   std::uint8_t seats = 0;
   Pacing pacing = Pacing::none;
   std::uint16_t frame_bytes = 0;  // in a segment: the message's largest frame, on the wire
-  std::uint16_t queue_us = 0;     // in a segment: the longest stay in this link's queue that the proof allows for
-  std::uint16_t pacer = 0;        // in a segment: which of its pacers for this message the sender uses
+  // In a segment, these add up to its allowance: the longest stay in all its queues that the proof allows for. The
+  // first hop has all of that, unless the segment lists a time for each queue (Segment::lists_its_queues).
+  std::uint16_t queue_us = 0;
+  std::uint16_t pacer = 0;                     // in a segment: which of its pacers for this message the sender uses
+  QueueClass queue_class = QueueClass::large;  // in a segment: the same for all its hops
   bool operator==(const Hop&) const = default;
 
   [[nodiscard]] bool is_paced() const { return pacing != Pacing::none; }
 
-  TAGS(resource = 1, runs = 2, seats = 3, pacing = 4, frame_bytes = 5, queue_us = 6, pacer = 7);
+  TAGS(resource = 1, runs = 2, seats = 3, pacing = 4, frame_bytes = 5, queue_us = 6, pacer = 7, queue_class = 8);
 };
 
 using HopIndex = std::uint32_t;

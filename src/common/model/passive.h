@@ -3,6 +3,7 @@
 // What a plant declares about its passive switches and about the nodes that send across them, with the defaults.
 
 #include <cstdint>
+#include <string_view>
 
 #include "model/frames.h"
 #include "model/plant.h"
@@ -27,6 +28,9 @@ Micros send_window_us(const Node& sender);
 Micros send_window_us(const Plant& plant, NodeIndex sender);
 // The foreign bytes that can get ahead of a reserved frame in the link's queue.
 std::int64_t other_bytes(const Plant& plant, ResourceIndex link);
+// The class of a hosted device's stretches, in both directions, since its switch's port and its hosts mark by address.
+inline QueueClass class_of(const Node& device) { return device.queue_class.value_or(QueueClass::large); }
+inline std::string_view name_of(QueueClass queue) { return queue == QueueClass::small ? "small" : "large"; }
 // The most memory that one port of a passive switch can use.
 std::int64_t port_buffer_bytes(const Node& passive_switch);
 

@@ -71,6 +71,9 @@ struct Jitter {
 
 enum class NodeKind : std::uint8_t { device, edge, network_switch };
 
+// The two queues in which a port keeps reserved frames. It serves the small one first.
+enum class QueueClass : std::uint8_t { large, small };
+
 struct Node {
   std::string id;
   NodeKind kind = NodeKind::device;
@@ -89,11 +92,12 @@ struct Node {
   std::optional<std::int32_t> send_window_us;     // how far ahead of its pace it may send
   std::vector<NodeIndex> hosts;                   // of a device that runs no agent: where its programs may run
   std::optional<std::int32_t> carry_mbps;         // the real frames that its agent can take in and send (model/carry.h)
+  std::optional<QueueClass> queue_class;          // of a hosted device: that of its stretches, by default large
   bool operator==(const Node&) const = default;
 
   TAGS(id = 1, kind = 2, zone = 3, lanes = 4, labels = 5, jitter = 6, removed = 7, memory_mb = 8, description = 9,
        passive = 10, buffer_bytes = 11, port_buffer_bytes = 12, stall = 13, send_window_us = 14, hosts = 15,
-       carry_mbps = 16);
+       carry_mbps = 16, queue_class = 30);
 };
 
 // The number of one of the trees with which passive switches are configured (model/trees.h).
@@ -160,9 +164,16 @@ struct PacketFormat {
   std::int32_t mtu = 1'500;  // the most bytes in one IP packet
   std::int32_t dscp = 46;
   std::int32_t pcp = 5;
+  // The mark of the small class. Both are zero in a plant that has only the large one.
+  std::int32_t small_dscp = 0;
+  std::int32_t small_pcp = 0;
   bool operator==(const PacketFormat&) const = default;
 
-  TAGS(mtu = 1, dscp = 2, pcp = 3);
+  [[nodiscard]] bool has_small_class() const { return small_dscp != 0; }
+  [[nodiscard]] std::int32_t dscp_of(QueueClass queue) const { return queue == QueueClass::small ? small_dscp : dscp; }
+  [[nodiscard]] std::int32_t pcp_of(QueueClass queue) const { return queue == QueueClass::small ? small_pcp : pcp; }
+
+  TAGS(mtu = 1, dscp = 2, pcp = 3, small_dscp = 4, small_pcp = 5);
 };
 
 // What plant.json says, already checked.

@@ -11,6 +11,12 @@
 
 namespace hollowmere {
 
+Micros Segment::allowance_us() const {
+  Micros us = 0;
+  for (const Hop& hop : hops) us += hop.queue_us;
+  return us;
+}
+
 absl::InlinedVector<Segment, 4> segments_of(std::span<const Hop> hops) {
   absl::InlinedVector<Segment, 4> segments;
   for (HopIndex hop = 0; hop < hops.size(); ++hop) {

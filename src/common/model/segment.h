@@ -24,6 +24,11 @@ struct Segment {
   [[nodiscard]] const Run& run() const { return hops.front().runs.front(); }
   [[nodiscard]] NodeIndex sender(const Plant& plant) const { return plant.from(hops.front().resource); }
   [[nodiscard]] NodeIndex receiver(const Plant& plant) const { return plant.to(hops.back().resource); }
+  [[nodiscard]] QueueClass queue_class() const { return hops.front().queue_class; }
+  // The longest time that a frame stays in all its queues together.
+  [[nodiscard]] Micros allowance_us() const;
+  // Whether it states a time for each queue, which that queue must keep by itself. Release 0.6.0 planned only such.
+  [[nodiscard]] bool lists_its_queues() const { return hops.back().queue_us != 0; }
 };
 
 absl::InlinedVector<Segment, 4> segments_of(std::span<const Hop> hops);

@@ -96,9 +96,9 @@ bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& g
     const bool is_its_own_camera =
         room->linger_us > 0 && std::ranges::count(std::span(draws).first(own), room->sender, &PortDraw::sender) > 0;
     if (is_its_own_camera || !may_be_in_use(tables, *room)) continue;
-    for (const auto& [port, input, rate, burst_bytes] : room->shares) {
-      if (plant.has_part(part_of(port)) && passed.contains(plant.from(port)))
-        draws.push_back({.port = port, .input = input, .rate = rate, .frame_bytes = burst_bytes});
+    for (const FreedRoom::Share& one : room->shares) {
+      if (plant.has_part(part_of(one.port)) && passed.contains(plant.from(one.port)))
+        draws.push_back({.port = one.port, .input = one.input, .rate = one.rate, .frame_bytes = one.burst_bytes});
     }
   }
   Queues queues = booked.excerpt(draws);

@@ -37,7 +37,10 @@ struct FreedRoom {
     ResourceIndex input = 0;
     std::int64_t rate = 0;
     std::int64_t burst_bytes = 0;
-    TAGS(port = 1, input = 2, rate = 3, burst_bytes = 4);
+    // The ports that its frames pass first, in order. Its burst grows with their delays, beyond `burst_bytes`.
+    std::vector<ResourceIndex> before;
+    QueueClass queue_class = QueueClass::large;
+    TAGS(port = 1, input = 2, rate = 3, burst_bytes = 4, before = 5, queue_class = 6);
   };
 
   NodeIndex sender = 0;
