@@ -29,7 +29,7 @@ void open_segment(std::string& out, const Segment& segment, const Plant& plant) 
   put(out, R"({"from":)", plant.nodes()[segment.sender(plant)].id);
   write_list(out += R"(,"links":)", segment.hops,
              [&](const Hop& hop) { write_string(out, plant.part_id(part_of(hop.resource))); });
-  if (segment.lists_its_queues() && segment.hops.size() > 1) {
+  if (segment.lists_its_queues()) {
     write_list(out += R"(,"queue_us":)", segment.hops, [&](const Hop& hop) { write_number(out, +hop.queue_us); });
   } else {
     put(out, R"(,"queue_us":)", segment.allowance_us());
