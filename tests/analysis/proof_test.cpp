@@ -213,6 +213,18 @@ TEST(Proof, AnExactFitHoldsAndOneMicrosecondLessDoesNot) {
   EXPECT_EQ(miss_bound(*star.plant, spec, star.grant()), 1);
 }
 
+TEST(Proof, N2250AnUnboundedDelayNeverPassesForAHardBound) {
+  Timing timing = workshop::kTiming;
+  timing.jitter_independent = true;
+  Sketch sketch(timing);
+  const JitterIndex last_link = sketch.exponential(2);
+  const Star star(sketch, {kNoJitter, kNoJitter, kNoJitter, kNoJitter, last_link});
+  for (Spec spec = star.spec(); spec.deadline_us < 1'200; ++spec.deadline_us) {
+    const double tail = star.plant->jitter(last_link).exceeds(static_cast<double>(spec.deadline_us - 700));
+    ASSERT_NEAR(miss_bound(*star.plant, spec, star.grant()) / tail, 1, 1e-9) << spec.deadline_us;
+  }
+}
+
 TEST(Proof, OneByteOrOneSlotTooManyMisses) {
   const Star star;
   Spec larger = star.spec();

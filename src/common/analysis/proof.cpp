@@ -15,6 +15,9 @@ namespace {
 
 // Rounding must not fail a grant whose bound equals the limit.
 constexpr double kRounding = 1e-8;
+// The least that Jitter::exceeds() gives for an exponential profile, whose tail falls a hundredfold with each p99.
+constexpr double kFloor = 1e-300;
+constexpr double kP99sToFloor = 150;
 
 // The message has left a hop at `us`. With independent jitter the weight is the chance of that; otherwise it is the
 // least sum of risks with which the message leaves no later.
@@ -48,7 +51,15 @@ class Lateness {
       on_its_way_ += departures_[left_].weight;
     }
     fade_until(us);
-    return on_its_way_ + not_left_[left_];
+    // A tail falls no lower than its floor, so a departure that has reached it fades no more.
+    for (; at_floor_ < left_; ++at_floor_) {
+      const Departure& oldest = departures_[at_floor_];
+      const double p99s = static_cast<double>(us - oldest.us) / jitter_.exponential_p99_us;
+      if (p99s < kP99sToFloor) break;
+      on_its_way_ = std::max(0.0, on_its_way_ - oldest.weight * std::pow(0.01, p99s));
+      floors_ += oldest.weight * kFloor;
+    }
+    return on_its_way_ + floors_ + not_left_[left_];
   }
 
   [[nodiscard]] double sum_over_departures(Micros us) const {
@@ -87,7 +98,9 @@ class Lateness {
   const Jitter& jitter_;
   absl::InlinedVector<double, 33> not_left_;
   std::size_t left_ = 0;
+  std::size_t at_floor_ = 0;
   double on_its_way_ = 0;
+  double floors_ = 0;
   Micros now_ = 0;
 };
 
