@@ -82,7 +82,8 @@ class NewEpochs(harness.TestCase):
     def restore(self, backup: Path, index: int) -> None:
         """The agents run on."""
         for process in self.cluster.manifest["controllers"]:
-            self.cluster.kill(process)
+            if harness.alive(process["pid"]):
+                self.cluster.kill(process)
         run("init", "--data-dir", self.cluster.controller(index)["data_dir"], "--replace", "--backup", backup)
         for process in self.cluster.manifest["controllers"]:
             self.cluster.restart(process)
