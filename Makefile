@@ -5,7 +5,8 @@
 #   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches;
 #                        then a line on a ring of Linux bridges, or without the bridges if you are not root
 #   make devices         the source for GigE Vision and the sink for OPC UA, in build/bin
-#   make test            every test; TESTS=REGEX picks some
+#   make test            every test; TESTS=REGEX picks some, and builds only what those need
+#   make test-seeds      the seeded simulation's sets of seeds and its planted bugs, without its scripts
 #   make test-sanitized  every test under ASan and UBSan, then those with threads under TSan; CI runs only the short ones
 #   make lint            formatters and linters
 #   make package         a .deb and a tarball in build/package
@@ -17,6 +18,8 @@ BUILD ?= build
 SANITIZE ?=
 JOBS ?= $(shell scripts/jobs.sh)
 TESTS ?= .
+# See scripts/run_tests.py --help.
+TEST_OPTIONS ?=
 
 # With these, a clone in another folder finds its objects in the compiler cache.
 export CCACHE_BASEDIR ?= $(CURDIR)
@@ -25,10 +28,11 @@ export CCACHE_NOHASHDIR ?= 1
 # CMake refuses a build folder that was copied along with the sources.
 FRESH = $(shell grep -qsxF 'CMAKE_HOME_DIRECTORY:INTERNAL=$(CURDIR)' $(BUILD)/CMakeCache.txt || echo --fresh)
 COMPILE = cmake --build $(BUILD) --parallel $(JOBS) --target
+RUN_TESTS = scripts/run_tests.py $(BUILD) --tests '$(value TESTS)'
 # Debian's own Python is the one that has its OpenCV.
 WITH_SDK = PATH="$(abspath $(BUILD))/bin:$$PATH" PYTHONPATH="$(CURDIR)/sdk:$(CURDIR)/tests/networks" CPATH="$(CURDIR)/sdk" /usr/bin/python3 -B
 
-.PHONY: all configure demo demo-real devices test test-programs test-sanitized lint package clean
+.PHONY: all configure demo demo-real devices test test-programs test-seeds test-sanitized lint package clean
 .NOTPARALLEL:
 
 all: configure
@@ -54,10 +58,13 @@ devices:
 
 test-programs: configure
 	@scripts/setup.sh test devices
-	$(COMPILE) tests
+	targets=$$($(RUN_TESTS) --targets) && $(COMPILE) $$targets -- -k 0
 
 test: test-programs
-	scripts/run-tests.sh $(BUILD) --parallel $(JOBS) --tests-regex '$(TESTS)'
+	$(RUN_TESTS) --jobs $(JOBS) $(TEST_OPTIONS)
+
+test-seeds:
+	$(MAKE) test TESTS='^simulation\.(?!scripts)'
 
 test-sanitized:
 	$(MAKE) test BUILD=build-asan SANITIZE=address,undefined; asan=$$?; \

@@ -1,26 +1,41 @@
 enable_testing()
 find_package(GTest REQUIRED)
 find_program(PYTHON python3 REQUIRED)
+add_custom_target(python_test_programs)
+add_dependencies(python_test_programs hollowmere)
 add_custom_target(tests)
-add_dependencies(tests hollowmere)
+add_dependencies(tests python_test_programs)
 include(${CMAKE_CURRENT_LIST_DIR}/groups.cmake)
 
-# Two labels tell .ci/run what to do with a test in a sanitized build:
+# Two labels tell .ci/run what to do with a test:
 #   real_time  It has threads or processes that go by the real clock, so it must not run at idle priority.
-#   long       Only `make test-sanitized` runs it. That is every test in Python but these few.
+#   long       In a sanitized build, only `make test-sanitized` runs it. That is every test in Python but these few.
 set(short_end_to_end e2e.test_api e2e.test_certificates e2e.test_real_frames faults.test_faults faults.test_moves)
 set(real_time_units agent_host api attachment cluster job_pool net replay server)
+# These modules hold frames or repairs against the real clock, so they get more of the machine to themselves.
+set(judges_of_time
+    devices.test_gige_source devices.test_opcua_order devices.test_opcua_sink
+    e2e.test_demo e2e.test_real_batches e2e.test_real_frames e2e.test_starved_hosts e2e.test_torch_example
+    faults.test_dead_regions faults.test_deaf_agents faults.test_faults faults.test_late_news faults.test_moves
+    faults.test_real_faults
+    networks.test_check_network networks.test_frames_on_bridges networks.test_growing_plant networks.test_hosted_devices
+    networks.test_mended_port networks.test_networks networks.test_pilot networks.test_two_cards)
 
-# Each test_*.py in the current folder is one test. They start clusters of real processes, so each claims cores:
-# ctest runs a few side by side on a large machine, and one at a time on a small one.
+# Each test_*.py in the current folder is one test. They start clusters of real processes, which use about half a core
+# and need more in bursts. So each claims two cores or six, and ctest runs as many side by side as the machine holds.
 function(add_python_tests)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
   file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
   foreach(script IN LISTS scripts)
     cmake_path(GET script STEM module)
+    if(${folder}.${module} IN_LIST judges_of_time)
+      set(cores 6)
+    else()
+      set(cores 2)
+    endif()
     add_test(NAME ${folder}.${module} COMMAND ${PYTHON} -B -m unittest --verbose ${module}
              WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-    set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS 6 LABELS real_time
+    set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS ${cores} LABELS real_time
                          ENVIRONMENT "HOLLOWMERE=$<TARGET_FILE:hollowmere>;HOLLOWMERE_SANITIZE=${SANITIZE}")
     set_property(TEST ${folder}.${module} APPEND PROPERTY ENVIRONMENT HOLLOWMERE_STOP_AT_FAILED_CHECK=1)
     if(NOT ${folder}.${module} IN_LIST short_end_to_end)
@@ -39,7 +54,7 @@ function(add_preloaded_library name)
   # It runs underneath the sanitizers' own hooks for these calls.
   target_compile_options(${name} PRIVATE -fno-sanitize=all)
   target_link_options(${name} PRIVATE -fno-sanitize=all)
-  add_dependencies(tests ${name})
+  add_dependencies(python_test_programs ${name})
 endfunction()
 
 # The *_test.cpp files of a folder are one program.

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Usage: jobs.sh [FOR-EACH-CORE]
 # Prints how many compilers can run at once: one for each core, as far as memory goes. A container's limits count.
 set -euo pipefail
 
@@ -16,4 +17,5 @@ if read -r allowed 2>/dev/null </sys/fs/cgroup/memory.max && [[ $allowed != max 
 fi
 
 jobs=$((memory / bytes_per_job))
-echo $((jobs < 1 ? 1 : jobs < cores ? jobs : cores))
+wanted=$((cores * ${1-1}))
+echo $((jobs < 1 ? 1 : jobs < wanted ? jobs : wanted))

@@ -1,7 +1,8 @@
 """Runs the scripts that finds/open.txt lists. Each shows one open bug on real processes, and is expected to fail.
 
 A script exits with 1 if its bug shows, with 0 if it does not, and with 2 if its set-up failed. Start one from
-the repository's root; `--control` leaves its trigger out. $BUGS picks some by their numbers.
+the repository's root; `--control` leaves its trigger out. $BUGS picks some by their numbers, and `all` picks all.
+Without it, those that show only by chance are left out: they pass whether or not their bug shows.
 """
 import os
 import queue
@@ -23,7 +24,8 @@ TRIES_ALONE = 3
 
 def open_bugs():
     rows = (line.partition("#")[0].split() for line in (FINDS / "open.txt").read_text().splitlines())
-    return [row for row in rows if row and row[0] in os.environ.get("BUGS", row[0]).split()]
+    picked = set(os.environ.get("BUGS", "").split())
+    return [row for row in rows if row and (picked & {row[0], "all"} if picked else "by_chance" not in row)]
 
 
 def run_script(script, cores):
