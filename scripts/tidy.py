@@ -51,7 +51,7 @@ def main() -> int:
     mark = PASSED / hashlib.sha256(b"\0".join(inputs).replace(bytes(Path.cwd()), b"")).hexdigest()
     if mark.exists():
         return 0
-    status = subprocess.call(tidy)
+    status = subprocess.call(tidy, env={**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})  # a sixth faster
     if status == 0 and compilers:
         mark.touch()
     return status
