@@ -15,7 +15,7 @@ namespace hollowmere::attachment {
 
 class Rig {
  public:
-  Rig() { restart(); }
+  explicit Rig(std::size_t copiers = 0) : copiers_(copiers) { restart(); }
   ~Rig() {
     for (hm_program& process : processes_) hm_close(&process);
     std::filesystem::remove_all(root_);
@@ -23,7 +23,7 @@ class Rig {
 
   void restart() {
     agent.reset();
-    agent.emplace(Settings{folder / "programs/agent"});
+    agent.emplace(Settings{.socket = folder / "programs/agent", .copiers = copiers_});
     agent->set_nodes({"edge", "hall/cam", "plc"});
   }
 
@@ -56,6 +56,7 @@ class Rig {
     return name;
   }
 
+  std::size_t copiers_;
   std::filesystem::path root_ = new_folder();
   std::list<hm_program> processes_;
 

@@ -19,6 +19,7 @@
 #include "agent_host/state_file.h"
 #include "base/check.h"
 #include "base/log.h"
+#include "base/machine.h"
 #include "model/timers.h"
 
 namespace hollowmere::agent_host {
@@ -34,13 +35,13 @@ constexpr Micros kLongestStretch = 200;
 constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
 // The core stays awake for so long after a timer is due, by when the thread has set its next.
 constexpr Micros kTimeToWake = 500;
-constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
+constexpr int kRealTimePriority = 20;    // below the kernel's interrupt threads
+constexpr std::size_t kMostCopiers = 4;  // which copy about as fast as memory can
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
 bool ask_for_exact_timers() {
   prctl(PR_SET_TIMERSLACK, 1);
-  const sched_param priority{.sched_priority = kRealTimePriority};
-  return pthread_setschedparam(pthread_self(), SCHED_FIFO, &priority) == 0;
+  return ask_for_real_time(kRealTimePriority);
 }
 
 template <class Item>
@@ -189,6 +190,9 @@ class Runner final : private carrier::Host, private carrier::Network {
     return monotonic_now();
   }
   void stay_awake(Micros until) override { keep_awake_.until(until + kTimeToWake); }
+  void expect(const attachment::Program& program, const attachment::Room& room) override {
+    if (programs_ != nullptr) programs_->expect(program, room);
+  }
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
     return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
   }
@@ -228,9 +232,11 @@ class Runner final : private carrier::Host, private carrier::Network {
 class CarrierThread::State : public std::enable_shared_from_this<State> {
  public:
   State(net::Loop& loop, PayloadSocket& socket, net::KeyPair& keys, std::string contact,
-        const carrier::Settings& settings, const attachment::Settings& programs, const std::filesystem::path& data_dir)
+        const carrier::Settings& settings, attachment::Settings programs, const std::filesystem::path& data_dir)
       : socket_(socket), keys_(keys), contact_(std::move(contact)), settings_(settings), watcher_(loop.context()) {
     if (programs.socket.empty()) return;
+    // The other cores stay free for the programs.
+    programs.copiers = std::clamp<std::size_t>(usable_cores() / 3, 1, kMostCopiers);
     programs_.emplace(programs);
     states_.emplace(std::filesystem::absolute(programs.socket).parent_path(), data_dir);
   }

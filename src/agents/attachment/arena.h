@@ -3,11 +3,11 @@
 #include <cstddef>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "attachment/buffer.h"
 #include "base/descriptor.h"
+#include "base/inheriting_mutex.h"
 
 namespace hollowmere::attachment {
 
@@ -27,22 +27,27 @@ class Arena : public std::enable_shared_from_this<Arena> {
   [[nodiscard]] bool seal() const;
   [[nodiscard]] bool is_sealed() const;
 
-  // At the lowest place that is free. Nothing if that would end after `limit`, or if the size is above kLargestFrame.
+  // Has another thread fetch the pages of its first so many bytes, which are the ones that buffers take first.
+  void fetch_pages(std::size_t bytes);
+
+  // For any thread. At the lowest place that is free. Nothing if that would end after `limit`, or if the size is above
+  // kLargestFrame.
   std::optional<Buffer> allocate(std::size_t size, std::size_t limit);
   // Nothing unless it lies in here, and ends by `limit`.
   [[nodiscard]] std::optional<std::size_t> offset_of(const Buffer& buffer, std::size_t limit) const;
 
  private:
-  struct Sweeper;
+  struct Pager;
 
   Arena(Descriptor file, std::byte* memory, std::size_t size);
   void give_back(std::size_t offset, std::size_t room);
 
-  std::shared_ptr<Sweeper> sweeper_;
+  std::shared_ptr<Pager> pager_;
   Descriptor file_;
   std::byte* memory_;
   std::size_t size_;
-  std::mutex mutex_;                         // a buffer's last copy may go on any of the agent's threads
+  std::size_t asked_for_ = 0;                // of `fetch_pages`
+  InheritingMutex mutex_;                    // a buffer's last copy may go on any of the agent's threads
   std::map<std::size_t, std::size_t> free_;  // the start and the end of each stretch
 };
 

@@ -10,6 +10,7 @@
 #include <deque>
 #include <fstream>
 #include <map>
+#include <mutex>
 
 #include "attachment/exit_watch.h"
 #include "attachment/listener.h"
@@ -18,6 +19,7 @@
 #include "attachment/workers.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "base/inheriting_mutex.h"
 #include "base/log.h"
 
 namespace hollowmere::attachment {
@@ -78,8 +80,9 @@ class Attachments::State {
   };
   using Entries = std::map<Program, Entry>;
 
-  explicit State(const Settings& settings) : listener_(settings) {
+  explicit State(const Settings& settings) : listener_(settings), copier_(settings.copiers) {
     CHECK(epoll && watch(EPOLL_CTL_ADD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
+    CHECK(watch(EPOLL_CTL_ADD, copier_.descriptor(), EPOLLIN));
   }
 
   void set_nodes(const std::vector<std::string>& nodes) {
@@ -102,6 +105,7 @@ class Attachments::State {
     for (const epoll_event& event : std::span(readable_).first(std::max(count, 0))) {
       const auto socket = static_cast<int>(event.data.u64 & ~kExit);
       knocks |= socket == listener_.descriptor();
+      if (socket == copier_.descriptor()) send_copied();
       if (!connections_.contains(socket)) continue;
       // A forked child may keep the socket open. This way the last answers are still read, and then its end.
       (event.data.u64 & kExit) != 0 ? void(shutdown(socket, SHUT_RD)) : read(socket, now);
@@ -143,6 +147,21 @@ class Attachments::State {
     for (const auto& [program, other] : entries) next_expiry_ = std::min(next_expiry_, other.next_expiry);
   }
 
+  void expect(const Program& program, const Room& room) {
+    if (room == Room{}) return void(rooms_.erase(program));
+    rooms_[program] = room;
+    if (const auto entry = entries.find(program); entry != entries.end()) entry->second.crew->fetch_pages(room);
+  }
+
+  Buffer buffer_for(const Program& program, std::size_t size) {
+    std::unique_lock lock(waiting_rooms_mutex_);
+    const auto found = waiting_rooms_.find(program);
+    const Crew::WaitingRoom room = found != waiting_rooms_.end() ? found->second : Crew::WaitingRoom{};
+    lock.unlock();
+    std::optional<Buffer> shared = room.arena ? room.arena->allocate(size, room.limit) : std::nullopt;
+    return shared ? std::move(*shared) : Buffer(size);
+  }
+
   Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   Events events;
   Entries entries;
@@ -160,6 +179,22 @@ class Attachments::State {
   [[nodiscard]] bool watch(int operation, int socket, std::uint32_t what) const {
     epoll_event event{.events = what, .data = {.u64 = static_cast<std::uint64_t>(socket)}};
     return epoll_ctl(epoll.get(), operation, socket, &event) == 0;
+  }
+
+  // Follows each process that joins or leaves the crew.
+  void publish_waiting_room(Entries::iterator entry) {
+    const Crew& crew = *entry->second.crew;
+    const std::scoped_lock lock(waiting_rooms_mutex_);
+    if (crew.empty()) return void(waiting_rooms_.erase(entry->first));
+    waiting_rooms_[entry->first] = crew.waiting_room();
+  }
+
+  void send_copied() {
+    for (const int socket : copier_.take_settled()) {
+      const auto connection = connections_.find(socket);
+      if (connection != connections_.end() && connection->second.entry)
+        (*connection->second.entry)->second.crew->on_copied(socket);
+    }
   }
 
   void accept(HostTime now) {
@@ -213,6 +248,9 @@ class Attachments::State {
     const auto* answer = std::get_if<Answer>(&request);
     answer != nullptr ? crew.on_answer(socket, crew.by_own_clock(socket, *answer), now)
                       : crew.on_ready(socket, clock_lead_of(socket, std::get<Ready>(request)), now);
+    if (const auto room = answer == nullptr ? rooms_.find((*connection.entry)->first) : rooms_.end();
+        room != rooms_.end())
+      crew.fetch_pages(room->second);
     settle(*connection.entry);
   }
 
@@ -229,12 +267,13 @@ class Attachments::State {
     const auto [entry, is_new] = entries.try_emplace(program);
     if (is_new) entry->second.crew = new_crew(program, peer.uid, events, skipped);
     try {
-      entry->second.crew->join(socket, greeting);
+      entry->second.crew->join(socket, greeting, copier_);
     } catch (const InputError&) {
       entry->second.crew->leave(socket);
       settle(entry);
       throw;
     }
+    publish_waiting_room(entry);
     connection.entry = entry;
     connection.welcomed = now;
     std::erase(strangers_, socket);
@@ -267,6 +306,7 @@ class Attachments::State {
       Crew& crew = *(*entry)->second.crew;
       if (crew.loans_of(socket) > 0 && connections_.at(socket).process.was_killed()) crew.note_kill(socket);
       crew.leave(socket);
+      publish_waiting_room(*entry);
       settle(*entry);
     }
     std::erase(strangers_, socket);
@@ -274,9 +314,13 @@ class Attachments::State {
   }
 
   Listener listener_;
+  Copier copier_;
+  std::map<Program, Room> rooms_;
+  InheritingMutex waiting_rooms_mutex_;
+  std::map<Program, Crew::WaitingRoom> waiting_rooms_;
   absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
-  std::array<epoll_event, 2 * kMostProcesses + kMostStrangers + 1> readable_{};
+  std::array<epoll_event, 2 * kMostProcesses + kMostStrangers + 2> readable_{};
   HostTime next_expiry_ = kNoTime;
   HostTime accept_again_ = kNoTime;
   HostTime quiet_until_ = kLongAgo;
@@ -303,10 +347,9 @@ std::size_t Attachments::ready(const Program& program) const {
   return entry == state_->entries.end() ? 0 : entry->second.announced;
 }
 
-Buffer Attachments::buffer_for(const Program& program, std::size_t size) {
-  const auto entry = state_->entries.find(program);
-  return entry == state_->entries.end() ? Buffer(size) : entry->second.crew->buffer(size);
-}
+void Attachments::expect(const Program& program, const Room& room) { state_->expect(program, room); }
+
+Buffer Attachments::buffer_for(const Program& program, std::size_t size) { return state_->buffer_for(program, size); }
 
 void Attachments::call(const Program& program, Turn turn, HostTime now) {
   const auto entry = state_->entries.find(program);

@@ -141,9 +141,17 @@ struct Events {
   std::vector<Taken> taken;
 };
 
+// How much of a program's memory its frames will fill.
+struct Room {
+  std::size_t input_bytes = 0;
+  std::size_t output_bytes = 0;  // of each of its processes
+  bool operator==(const Room&) const = default;
+};
+
 struct Settings {
   std::filesystem::path socket;
-  std::string group;  // whose members may attach, beside the socket's owner; empty for none
+  std::string group;        // whose members may attach, beside the socket's owner; empty for none
+  std::size_t copiers = 0;  // threads that copy large frames into programs' memory; with none, the caller does
 };
 
 // For one thread. No call waits for a program, and nothing that a program does makes one throw.
@@ -166,7 +174,10 @@ class Attachments {
 
   [[nodiscard]] std::size_t ready(const Program& program) const;
 
+  // Has those pages fetched in the background, also for the processes that attach later.
+  void expect(const Program& program, const Room& room);
   // Room for a frame that is meant for this stage or sink. One that was gathered here is handed over without a copy.
+  // This call alone is for any thread.
   Buffer buffer_for(const Program& program, std::size_t size);
 
   // Gives the turn to a free process, with the rest of its batch, at once or as soon as there is one. Exactly one Done

@@ -6,13 +6,13 @@
 
 namespace hollowmere::attachment {
 
-void Crew::join(int socket, const Attach& greeting) {
+void Crew::join(int socket, const Attach& greeting, Copier& copier) {
   if (!inputs_) {
     inputs_ = Arena::make(greeting.reach);
     if (!inputs_) throw InputError("the agent has no memory or open files left");
     if (!inputs_->seal()) throw InputError("the agent cannot seal memory, which takes Linux 5.1 or later");
   }
-  processes_.try_emplace(socket, socket, greeting, inputs_);
+  processes_.try_emplace(socket, socket, greeting, inputs_, copier);
 }
 
 void Crew::on_ready(int socket, Duration clock_lead, HostTime now) {
@@ -42,11 +42,15 @@ void Crew::announce_turns(HostTime first) {
   for (auto& [socket, process] : processes_) process.announce_turns(first);
 }
 
-Buffer Crew::buffer(std::size_t size) {
+void Crew::fetch_pages(const Room& room) {
+  inputs_->fetch_pages(std::min(room.input_bytes, waiting_room().limit));
+  for (auto& [socket, process] : processes_) process.fetch_pages(room.output_bytes);
+}
+
+Crew::WaitingRoom Crew::waiting_room() const {
   std::size_t limit = inputs_->size();
   for (const auto& [socket, process] : processes_) limit = std::min(limit, process.room_to_keep());
-  std::optional<Buffer> shared = inputs_->allocate(size, limit);
-  return shared ? std::move(*shared) : Buffer(size);
+  return {inputs_, limit};
 }
 
 }  // namespace hollowmere::attachment

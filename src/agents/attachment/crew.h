@@ -18,11 +18,12 @@ class Crew {
   Crew(uid_t user, Events& events) : events_(events), user_(user) {}
   virtual ~Crew() = default;
 
-  void join(int socket, const Attach& greeting);
+  void join(int socket, const Attach& greeting, Copier& copier);
   // `clock_lead` is how far the process's monotonic clock is ahead of the agent's.
   void on_ready(int socket, Duration clock_lead, HostTime now);
   [[nodiscard]] Answer by_own_clock(int socket, Answer answer) const;
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
+  void on_copied(int socket) { processes_.at(socket).send_held(); }
   void note_unread_at_exit(int socket) { processes_.at(socket).left_some_unread = true; }
   void note_kill(int socket) { processes_.at(socket).was_killed = true; }
   virtual void leave(int socket) = 0;
@@ -37,8 +38,13 @@ class Crew {
 
   void announce_turns(HostTime first);
 
-  // For a frame that may have to wait.
-  Buffer buffer(std::size_t size);
+  void fetch_pages(const Room& room);
+  // Where the frames go that may have to wait.
+  struct WaitingRoom {
+    std::shared_ptr<Arena> arena;
+    std::size_t limit = 0;
+  };
+  [[nodiscard]] WaitingRoom waiting_room() const;
 
   // Ends what has run out of time.
   virtual void expire(HostTime now) = 0;

@@ -9,12 +9,14 @@
 
 namespace hollowmere::attachment {
 
-Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs)
+Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs, Copier& copier)
     : socket_(socket),
       takes_details_(greeting.takes_details),
       reach_(greeting.reach),
       inputs_(std::move(inputs)),
-      outputs_(Arena::make(reach_)) {
+      outputs_(Arena::make(reach_)),
+      copier_(copier),
+      copies_(std::make_shared<Copier::Account>(socket)) {
   if (!outputs_) throw InputError("the agent has no memory or open files left");
   const std::array files{inputs_->descriptor(), outputs_->descriptor()};
   if (greeting.program.role == Role::source)
@@ -31,6 +33,11 @@ void Process::on_ready() {
   has_mapped_ = true;
 }
 
+void Process::fetch_pages(std::size_t output_bytes) {
+  // Until it has sealed its memory, it could take the pages away again.
+  if (has_mapped_) outputs_->fetch_pages(std::min(output_bytes, room_to_keep()));
+}
+
 void Process::announce_turns(HostTime first) {
   if (announcement_.size() == 0) return;
   std::atomic_ref(*reinterpret_cast<std::int64_t*>(announcement_.data()))
@@ -42,7 +49,7 @@ std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
   if (bytes.size() == 0) return 0;
   std::optional<Buffer> shared = inputs_->offset_of(bytes, reach_) ? bytes : inputs_->allocate(bytes.size(), reach_);
   if (!shared) return std::nullopt;
-  if (shared->data() != bytes.data()) std::ranges::copy(bytes.bytes(), shared->data());
+  if (shared->data() != bytes.data()) copier_.copy(bytes, *shared, loan.finish_by(), copies_);
   return inputs_->offset_of(loan.inputs.emplace_back(std::move(*shared)), reach_);
 }
 
@@ -104,18 +111,30 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
 
 bool Process::lend(Loan loan) {
   loan.record.number = ++sent_;
-  hm_agent_record record = loan.record;
-  record.release_us += micros(clock_lead);
-  record.finish_by_us += micros(clock_lead);
-  if (record.taken_us != 0) record.taken_us += micros(clock_lead);
-  if (!send_record(socket_, record, takes_details_)) return false;
   loans_.push_back(std::move(loan));
+  ++held_;
+  if (send_held()) return true;
+  loans_.pop_back();
+  --held_;
+  return false;
+}
+
+// The turns of a batch must reach the process in a row, so none goes before all of their inputs are there.
+bool Process::send_held() {
+  if (copies_->parts_left > 0) return true;
+  for (; held_ > 0; --held_) {
+    hm_agent_record record = loans_[loans_.size() - held_].record;
+    record.release_us += micros(clock_lead);
+    record.finish_by_us += micros(clock_lead);
+    if (record.taken_us != 0) record.taken_us += micros(clock_lead);
+    if (!send_record(socket_, record, takes_details_)) return false;
+  }
   return true;
 }
 
 Process::Loan Process::take_back(std::uint64_t number) {
   const auto found = std::ranges::find(loans_, number, [](const Loan& loan) { return loan.record.number; });
-  if (found == loans_.end()) throw InputError("it answered a turn that it did not have");
+  if (found == loans_.end() || is_held(*found)) throw InputError("it answered a turn that it did not have");
   Loan loan = std::move(*found);
   loans_.erase(found);
   hangs = false;

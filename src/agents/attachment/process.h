@@ -8,6 +8,7 @@
 
 #include "attachment/arena.h"
 #include "attachment/attachments.h"
+#include "attachment/copier.h"
 #include "attachment/records.h"
 
 namespace hollowmere::attachment {
@@ -33,11 +34,13 @@ class Process {
   };
 
   // Sends it the memory. `inputs` is shared by the processes of one program.
-  Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs);
+  Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs, Copier& copier);
 
   void on_ready();
   [[nodiscard]] bool has_mapped() const { return has_mapped_; }
   [[nodiscard]] bool is_idle() const { return has_mapped_ && loans_.empty(); }
+
+  void fetch_pages(std::size_t output_bytes);
 
   // Only a source hears this.
   void announce_turns(HostTime first);
@@ -52,21 +55,25 @@ class Process {
   void name_hop(Loan& loan, const std::string& hop);
   // The same for a turn, with its params and its state.
   std::optional<Loan> prepare(const Turn& turn);
-  // False if the process has gone.
+  // False if the process has gone. While a frame is being copied for it, the loan is held back with those before it.
   bool lend(Loan loan);
+  // Sends those, if the copies are made. False if the process has gone.
+  bool send_held();
+  [[nodiscard]] bool is_held(const Loan& loan) const { return &loan >= loans_.data() + loans_.size() - held_; }
+  [[nodiscard]] std::size_t held() const { return held_; }
   Loan take_back(std::uint64_t number);
   // The start of its output, which may be kept for long.
   [[nodiscard]] Buffer output_of(const Loan& loan, std::size_t length) const;
   [[nodiscard]] std::span<Loan> loans() { return loans_; }
   [[nodiscard]] std::span<const Loan> loans() const { return loans_; }
-  // How many of the last loans are still in its socket.
-  [[nodiscard]] std::size_t unread() const { return unread_records(socket_); }
+  // How many of the last loans are still in its socket, or held back.
+  [[nodiscard]] std::size_t unread() const { return unread_records(socket_) + held_; }
   // Whether it sees for itself that a result is late. Programs have done so since they have taken details.
   [[nodiscard]] bool minds_deadlines() const { return takes_details_; }
 
   Duration clock_lead{};  // is added to the times of each record as it is sent
   bool hangs = false;
-  bool left_some_unread = false;  // it has gone, and never saw at least the last of its loans
+  bool left_some_unread = false;  // it has gone, and never saw at least the last loan that was sent
   bool was_killed = false;        // it has gone, as ExitWatch::was_killed says
   std::uint64_t failures = 0;     // since its last good answer
 
@@ -80,7 +87,10 @@ class Process {
   std::shared_ptr<Arena> inputs_;
   std::shared_ptr<Arena> outputs_;
   Buffer announcement_;  // in a source's output memory
+  Copier& copier_;
+  std::shared_ptr<Copier::Account> copies_;
   std::uint64_t sent_ = 0;
+  std::size_t held_ = 0;  // of the last loans
   std::vector<Loan> loans_;
 };
 

@@ -79,7 +79,8 @@ void Reader::leave(int socket) {
   if (!gone) return;
   const auto loans = gone.mapped().loans();
   for (const Process::Loan& loan : loans) {
-    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent, &loan == &loans.front()});
+    const bool had_it = &loan == &loans.front() && !gone.mapped().is_held(loan);
+    if (!loan.is_over) events_.taken.push_back({loan.tag, Cause::absent, had_it});
   }
   for (const Waiting& one : std::exchange(waiting_, {})) {
     if (!one.missed) events_.taken.push_back({one.result.tag, Cause::absent});

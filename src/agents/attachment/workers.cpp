@@ -77,8 +77,9 @@ void Workers::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
   const Process& process = gone.mapped();
-  for (const Process::Loan& loan : process.loans()) {
-    const bool was_read = !process.left_some_unread || &loan != &process.loans().back();
+  const std::size_t unread = process.held() + (process.left_some_unread ? 1 : 0);
+  for (std::size_t left = process.loans().size(); const Process::Loan& loan : process.loans()) {
+    const bool was_read = left-- > unread;
     const bool was_killed = process.was_killed && !loan.is_stuck;
     if (!loan.is_over)
       events_.done.push_back({.tag = loan.tag, .cause = Cause::absent, .has_died = was_read, .was_killed = was_killed});

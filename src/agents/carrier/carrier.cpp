@@ -11,6 +11,7 @@
 #include "dispatch/dispatcher.h"
 #include "dispatch/sources.h"
 #include "protocol/grants.h"
+#include "turns/rooms.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -95,6 +96,7 @@ class Carrier::Parts {
   Witness witness_;
   Witnessing witnessing_{table_, witness_, exits_, injector_};
   Calls calls_{host_, table_.fabric.timing(), report_, witness_};
+  Rooms rooms_{host_};
   Stints stints_{table_.fabric, host_, settings_.seed};
   Outlets outlets_{host_, table_.fabric, stints_, report_, std::bind_front(&Witnessing::tell_witnesses, &witnessing_)};
   Sources sources_{table_, agenda_, stints_, calls_, host_};
@@ -159,6 +161,7 @@ void Carrier::Parts::take(const protocol::Install& install) {
   Flow& flow = *table_.flows.find(grant);
   if (ending) flow.holding = *ending;
   note_install(table_.flows, flow, install.rescue);
+  rooms_.add(flow);
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, install.at_us, now_);
 }
@@ -191,6 +194,7 @@ void Carrier::Parts::take(const protocol::Remove& remove) {
   const Flow* flow = table_.flows.find(remove.grant);
   if (flow == nullptr) return;
   forwarder_.remove(remove.grant, remove.at_us, now_);
+  rooms_.remove(remove.grant);
   outlets_.remove(*flow, now_);
 }
 

@@ -22,6 +22,7 @@ class Shelf {
 class Host {
  public:
   // These are Attachments' calls of the same names.
+  virtual void expect(const attachment::Program& /*program*/, const attachment::Room& /*room*/) {}
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;

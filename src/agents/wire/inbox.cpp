@@ -1,7 +1,6 @@
 #include "wire/inbox.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "base/codec.h"
@@ -28,7 +27,7 @@ Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
   if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
     throw DecodeError("a parcel does not fit the others of its message");
-  if (!bytes.empty()) std::memcpy(entry.payload.data() + from, bytes.data(), bytes.size());
+  entry.payload.fill(from, std::as_bytes(std::span(bytes)));
   if (!entry.filled.empty() && entry.filled.back().second == from) {
     entry.filled.back().second = to;
   } else {

@@ -1,6 +1,7 @@
 #include "base/machine.h"
 
 #include <absl/strings/str_split.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -62,7 +63,14 @@ std::string read_system_file(const fs::path& path) {
 std::size_t usable_cores() {
   cpu_set_t allowed;
   const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
-  return static_cast<std::size_t>(std::clamp<double>(std::floor(least_limit(cpu_quota)), 1, cores));
+  return static_cast<std::size_t>(std::clamp<double>(std::floor(core_quota()), 1, cores));
+}
+
+double core_quota() { return least_limit(cpu_quota); }
+
+bool ask_for_real_time(int priority) {
+  const sched_param parameters{.sched_priority = priority};
+  return pthread_setschedparam(pthread_self(), SCHED_FIFO, &parameters) == 0;
 }
 
 double usable_bytes() {

@@ -14,9 +14,14 @@ std::string read_system_file(const std::filesystem::path& path);
 
 // At least 1.
 std::size_t usable_cores();
+// How many cores' time its control groups allow it. Huge if they set no quota.
+double core_quota();
 double usable_bytes();
 // Processes and threads together.
 double usable_tasks();
+
+// Gives this thread that priority of SCHED_FIFO. False if that is not allowed.
+bool ask_for_real_time(int priority);
 
 // What this thread has allocated, less what it has freed. Only the difference of two readings means anything. Without
 // jemalloc, as under a sanitizer, it is the resident memory of the whole process.
