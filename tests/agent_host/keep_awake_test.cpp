@@ -46,7 +46,7 @@ TEST(KeepAwake, FollowsItsCallerFromCoreToCoreAndEndsInTheMiddleOfASpin) {
   std::jthread([] {
     cpu_set_t allowed;
     ASSERT_EQ(sched_getaffinity(0, sizeof allowed, &allowed), 0);
-    KeepAwake keep_awake;
+    KeepAwake keep_awake(2);
     for (int core = 0, tried = 0; core < CPU_SETSIZE && tried < 2; ++core) {
       if (!CPU_ISSET(core, &allowed)) continue;
       ++tried;
@@ -61,11 +61,20 @@ TEST(KeepAwake, FollowsItsCallerFromCoreToCoreAndEndsInTheMiddleOfASpin) {
 }
 
 TEST(KeepAwake, RestsWhenTheTimeHasComeAndSpinsAgainWhenAsked) {
-  KeepAwake keep_awake;
+  KeepAwake keep_awake(2);
   keep_awake.until(monotonic_now() + kMillisecond);
   EXPECT_TRUE(comes_true([] { return find_spinner().state == 'S'; }));
   keep_awake.until(kNever);
   EXPECT_EQ(find_spinner().state, 'R');
+}
+
+// N2282
+TEST(KeepAwake, StartsNoThreadUnderAQuotaThatItCouldUseUp) {
+  const auto threads = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); };
+  KeepAwake keep_awake(1.5);
+  const auto before = threads();
+  keep_awake.until(kNever);
+  EXPECT_LE(threads(), before);
 }
 
 }  // namespace

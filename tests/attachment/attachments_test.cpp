@@ -4,6 +4,7 @@
 #include <grp.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <algorithm>
@@ -103,6 +104,26 @@ TEST_F(Attached, AStageGetsItsInputAndGivesItsOutput) {
   hm_close(&stage);
   EXPECT_THAT(poll().presence, ElementsAre(FieldsAre(kStage, 0, false)));
   EXPECT_EQ(text(done.output.data(), done.output.size()), "good");
+}
+
+// N2283
+TEST_F(Attached, ProgramsAreTurnedAwayBeforeTheyHaveTakenTheAgentsLastOpenFiles) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit low{128, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+  std::string problem;
+  int attached = -1;
+  while (problem.empty() && ++attached < 128) {
+    const Program program{Role::source, "hall/cam", "c" + std::to_string(attached)};
+    if (hm_program& process = attach(program); agent->ready(program) == 0) problem = refusal(process);
+  }
+  std::vector<Descriptor> own;
+  while (own.size() < 16 && own.emplace_back(dup(agent->descriptor()))) continue;
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_GT(attached, 5);
+  EXPECT_THAT(problem, HasSubstr("near its limit on open files"));
+  EXPECT_TRUE(own.back());
 }
 
 TEST_F(Attached, EachWayOfFailingHasItsCause) {

@@ -26,6 +26,7 @@ KeepAwake::~KeepAwake() {
 }
 
 void KeepAwake::until(Micros time) {
+  if (!may_spin_) return;
   core_ = sched_getcpu();
   if (time > until_) until_ = time;
   if (!spinner_.joinable()) {

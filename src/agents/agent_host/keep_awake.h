@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/descriptor.h"
+#include "base/machine.h"
 #include "base/time.h"
 
 namespace hollowmere::agent_host {
@@ -15,7 +16,9 @@ namespace hollowmere::agent_host {
 // the idle priority, which yields to all other work. journal/paced-wake-ups.md has the figures and the other options.
 class KeepAwake {
  public:
-  KeepAwake() = default;
+  // Spinning counts against a container's quota of processor time, and Linux stops the whole container when that is
+  // used up. So it does nothing unless the quota leaves a core for all else.
+  explicit KeepAwake(double quota = core_quota()) : may_spin_(quota >= 2) {}
   ~KeepAwake();
   KeepAwake(const KeepAwake&) = delete;
   KeepAwake& operator=(const KeepAwake&) = delete;
@@ -26,6 +29,7 @@ class KeepAwake {
  private:
   void spin();
 
+  bool may_spin_;
   std::atomic<Micros> until_ = -kNever;
   std::atomic<int> core_ = -1;
   std::atomic<bool> is_resting_ = false;  // the spinner waits for the bell

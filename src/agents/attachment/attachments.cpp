@@ -21,6 +21,7 @@
 #include "base/error.h"
 #include "base/inheriting_mutex.h"
 #include "base/log.h"
+#include "net/descriptors.h"
 
 namespace hollowmere::attachment {
 namespace {
@@ -168,6 +169,7 @@ class Attachments::State {
 
  private:
   static constexpr const char* kNotHere = "this agent does not serve that node now";
+  static constexpr const char* kNoFiles = "the agent is near its limit on open files (ulimit -n, or LimitNOFILE=)";
 
   struct Connection {
     Descriptor socket;
@@ -204,6 +206,7 @@ class Attachments::State {
     if (!socket || !watch(EPOLL_CTL_ADD, number, EPOLLIN)) return;
     connections_[number].socket = std::move(socket);
     strangers_.push_back(number);
+    if (!net::has_room_for(net::Visitor::member, number)) return drop(number, kNoFiles);
     if (strangers_.size() > kMostStrangers) drop(strangers_.front(), "it did not say who it is");
   }
 
@@ -259,6 +262,8 @@ class Attachments::State {
     if (!listener_.has(program.node)) throw InputError(kNotHere);
     if (connections_.size() - strangers_.size() >= kMostProcesses) throw InputError("too many processes are attached");
     const int socket = connection.socket.get();
+    // A process takes up to three more.
+    if (!net::has_room_for(net::Visitor::client, socket)) throw InputError(kNoFiles);
     const ucred peer = peer_of(socket);
     const auto held = entries.find(program);
     const auto* former = held != entries.end() ? dynamic_cast<const Reader*>(held->second.crew.get()) : nullptr;
