@@ -81,7 +81,7 @@ class RealBatches(harness.TestCase):
             return harness.run("profile", "--run-times", "-", *options, stdin=table, **more)
         table = "Batch size;Latency (ms)\n1;3,001\n1;2,5\n2;2,9\n4;5,75\n"
         self.assertIn('"wcet_us": [3001, 3001, 5750, 5750]', profile(table, "--decimal-comma").stdout)
-        self.assertIn('"wcet_us": [110, 165]', profile("1,100\n2,150\n", "--margin", 10).stdout)
+        self.assertIn('"wcet_us": [110, 165]', profile("1,100\n2,150\n", "--margin", 10).stdout.splitlines())
         for table, complaint in (("frames,us\n65,9\n", "1 to 64 frames"), ("frames,us\n0,9\n", "1 to 64 frames"),
                                  ("batch,images/s\n1,900\n", "whole batch"), ("a,b\n1,2\n", "must be headed"),
                                  ("frames,time\n1,2.5\n", "--unit")):

@@ -70,7 +70,7 @@ int profile_run_times(const Arguments& arguments, const measured::DelayHints& hi
     say(R"({{"wcet_us":[{}],"measured_sizes":[{}]}})", fmt::join(list, ","), fmt::join(sizes, ","));
     return kOk;
   }
-  say("\"wcet_us\": [{}]\n", fmt::join(list, ", "));
+  say(R"("wcet_us": [{}])", fmt::join(list, ", "));
   say("Put the line above in the stage. It is the longest time seen for each number of frames, plus {:g}%.", margin);
   if (sizes.size() < list.size())
     say("Only batches of {} were measured. Each other size has the time of the next of those.", fmt::join(sizes, ", "));
