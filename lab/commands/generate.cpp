@@ -8,17 +8,19 @@ namespace hollowmere::cli {
 namespace {
 
 workload::Recipe recipe_of(const Arguments& arguments) {
-  const workload::Recipe steelworks;
+  const workload::Topology& topology = workload::topology_named(arguments.text("--topology"));
   workload::Recipe recipe{.topology = arguments.text("--topology"),
                           .storm = arguments.has("--storm"),
-                          .passive = arguments.has("--passive")};
+                          .passive = arguments.has("--passive"),
+                          .hosted = arguments.has("--hosted"),
+                          .attached = arguments.has("--attached")};
   recipe.seed = arguments.integer("--seed", 0, INT64_MAX);
-  recipe.edge_nodes = static_cast<int>(arguments.integer("--edge-nodes", 1, workload::kMaxEdgeNodes));
-  const int usual_chains = recipe.topology == "campus" ? recipe.edge_nodes * workload::kChainsOnACampusNode
-                                                       : recipe.edge_nodes * steelworks.chains / steelworks.edge_nodes;
+  recipe.edge_nodes = arguments.has("--edge-nodes")
+                          ? static_cast<int>(arguments.integer("--edge-nodes", 1, workload::kMaxEdgeNodes))
+                          : topology.usual_edge_nodes;
   recipe.chains = arguments.has("--chains")
                       ? static_cast<int>(arguments.integer("--chains", 0, workload::kMaxGeneratedEvents))
-                      : usual_chains;
+                      : topology.chains_for(recipe.edge_nodes);
   recipe.programs = static_cast<int>(arguments.integer("--programs", 0, workload::kMaxPrograms));
   recipe.seconds = arguments.number("--seconds", 0, 1e6);
   if (arguments.has("--changes-per-second"))
@@ -42,8 +44,8 @@ int generate(const Arguments& arguments) {
                 {"events", made.scenario.size()}});
     return kOk;
   }
-  say("{}/plant.json: a {} with {} nodes ({} edge nodes) and {} links", folder, recipe.topology, nodes,
-      recipe.edge_nodes, links);
+  say("{}/plant.json: {} with {} nodes ({} edge nodes) and {} links", folder,
+      workload::topology_named(recipe.topology).noun, nodes, recipe.edge_nodes, links);
   say("{}/scenario.jsonl: {} chains, then {} events in {:g} s", folder, recipe.chains,
       made.scenario.size() - recipe.chains, recipe.seconds);
   return kOk;
@@ -54,15 +56,19 @@ const Registration kGenerate({
     "generate",
     "Write a plant and a scenario from a seed",
     {{"DIR", "The folder for plant.json and scenario.jsonl", Option::required},
-     {"--topology", "tree, ring, line, or campus for large pictures beside control loops", Option::optional, "tree"},
-     {"--edge-nodes", "The rest of the plant grows with it: 400 is the steelworks, 10000 the site", Option::optional,
-      "400"},
-     {"--chains", "The initial load [default: 7.5 for each edge node, or 15 on a campus]"},
+     {"--topology", "tree, ring or line; for large pictures beside control loops, campus, halls or conveyors",
+      Option::optional, "tree"},
+     {"--edge-nodes",
+      "The rest of the plant grows with it: 400 is the steelworks, 10000 the site [default: 400; halls 112; conveyors "
+      "40]"},
+     {"--chains", "The initial load [default: 7.5 for each edge node; campus 15; halls 13; conveyors 35]"},
      {"--seconds", "How long the changeover lasts", Option::optional, "60"},
      {"--changes-per-second", "Adds, moves and retirements [default: 500 a minute]"},
      {"--programs", "Let the chains share so many programs that run in batches", Option::optional, "0"},
      {"--storm", "Add silent failures: a node, 8 nodes and the leader, a switch, a whole area", Option::flag},
-     {"--passive", "Make the switches ordinary ones, with 512 kB for each port", Option::flag},
+     {"--passive", "Make the switches ordinary ones, which run no agent", Option::flag},
+     {"--hosted", "As --passive, and give each device three hosts, a tree and a class as `assign` does", Option::flag},
+     {"--attached", "Let the chains carry real frames, and declare that agents can fill their links", Option::flag},
      {"--seed", "The same seed gives the same files", Option::optional, "1"}},
     generate,
 });

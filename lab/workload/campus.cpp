@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <functional>
-#include <numeric>
+
+#include "workload/floor.h"
 
 namespace hollowmere::workload {
 namespace {
@@ -15,22 +15,6 @@ constexpr int kEdgesPerBuilding = 50;
 constexpr int kEdgesPerRack = 10;
 constexpr int kEdgesPerTree = 2;
 constexpr int kSwitchesPerTree = 4;
-constexpr JitterIndex kPortJitter = 0;
-constexpr JitterIndex kCpuJitter = 1;
-constexpr JitterIndex kGpuJitter = 2;
-
-// What a station does. The pictures' sizes are those of common sensors; the run times and the mix are guesses.
-struct Task {
-  std::string_view name;
-  double weight;  // in the mix
-  std::int32_t bytes;
-  std::int32_t hertz;
-  std::int32_t wcet_us;
-  std::int32_t deadline_ms;
-  std::int32_t cable_mbps;
-  std::uint8_t priority;
-  std::string_view chip;
-};
 
 constexpr std::array kTasks{Task{"drive", 8, 128, 250, 200, 4, 1'000, 9, "cpu"},
                             Task{"gauge", 17, 400, 125, 500, 8, 100, 7, "cpu"},
@@ -42,15 +26,9 @@ constexpr std::array kTasks{Task{"drive", 8, 128, 250, 200, 4, 1'000, 9, "cpu"},
                             Task{"weld", 8, 4096 * 3000, 4, 35'000, 250, 5'000, 5, "gpu"},
                             Task{"surface", 8, 5328 * 4608, 1, 90'000, 600, 10'000, 2, "gpu"}};
 
-class Campus {
+class Campus : public Floor {
  public:
-  Campus() {
-    works_.layout.name = "campus";
-    works_.layout.timing = kTiming;
-    works_.layout.profiles = {{.name = "port", .table = {{10, 0.01}, {40, 0}}},
-                              {.name = "cpu", .table = {{40, 0.05}, {120, 0}}},
-                              {.name = "gpu", .table = {{300, 0.05}, {1'500, 0}}}};
-  }
+  Campus() : Floor("campus", kTiming) {}
 
   void add_building(int edges) {
     const std::string zone = fmt::format("b{}", works_.areas.size());
@@ -79,59 +57,11 @@ class Campus {
     }
   }
 
-  void add_station(const Task& task, Dice& dice) {
-    const auto [on_switch, plc] = dice.any_of(cells_);
-    const NodeIndex sensor =
-        add(works_.layout.nodes[on_switch].zone, fmt::format("{}{}", task.name, works_.stations.size()), {});
-    connect(sensor, on_switch, task.cable_mbps);
-    Spec spec{.source = sensor,
-              .sink = plc,
-              .deadline_us = 1'000 * task.deadline_ms,
-              .bytes = task.bytes,
-              .period_us = kTiming.hyperperiod_us / task.hertz,
-              .priority = task.priority,
-              .stages = {{.wcet_us = task.wcet_us, .out_bytes = 128, .needs = {std::string(task.chip)}}}};
-    if (kTiming.slots() % task.hertz != 0) {
-      spec.rate = Rate::best(1'000 * task.hertz, kTiming.slots(), kTiming.slot_us);
-      spec.period_us = spec.rate.period() * kTiming.slot_us;
-    }
-    works_.stations.push_back(std::move(spec));
-  }
-
-  Works finish() { return std::move(works_); }
-
  private:
-  NodeIndex add(std::string zone, std::string_view name, Node node) {
-    node.id = fmt::format("{}-{}", zone, name);
-    node.zone = std::move(zone);
-    works_.layout.nodes.push_back(std::move(node));
-    return works_.layout.nodes.size() - 1;
-  }
-
-  NodeIndex add_switch(const std::string& zone, std::string_view name) {
-    return add(zone, name, {.kind = NodeKind::network_switch});
-  }
-
   // One server in five has no GPU, and runs the loops.
   NodeIndex add_server(const std::string& zone, int number) {
-    const Node server = number % 5 == 1
-                            ? Node{.kind = NodeKind::edge, .lanes = 6, .labels = {"cpu"}, .jitter = kCpuJitter}
-                            : Node{.kind = NodeKind::edge, .lanes = 3, .labels = {"gpu"}, .jitter = kGpuJitter};
-    return add(zone, fmt::format("edge{}", number), server);
+    return number % 5 == 1 ? add_cpu_server(zone, number, 6) : add_gpu_server(zone, number, 3);
   }
-
-  NodeIndex add_cell(const std::string& zone, const std::string& name) {
-    const NodeIndex cell_switch = add_switch(zone, name);
-    const NodeIndex plc = add(zone, name + "-plc", {});
-    connect(plc, cell_switch, 1'000);
-    cells_.emplace_back(cell_switch, plc);
-    return cell_switch;
-  }
-
-  void connect(NodeIndex a, NodeIndex b, double mbps) { add_link(works_.layout, a, b, mbps, kPortJitter); }
-
-  Works works_;
-  std::vector<std::pair<NodeIndex, NodeIndex>> cells_;  // a switch, and its PLC
 };
 
 }  // namespace
@@ -141,9 +71,7 @@ Works build_campus(int edge_nodes, int stations, Dice& dice) {
   const auto buildings = static_cast<int>(ceil_div(edge_nodes, kEdgesPerBuilding));
   for (int building = 0; building < buildings; ++building) campus.add_building((edge_nodes + building) / buildings);
   campus.join_buildings();
-  std::array<double, kTasks.size()> totals{};
-  std::transform_inclusive_scan(kTasks.begin(), kTasks.end(), totals.begin(), std::plus(), std::mem_fn(&Task::weight));
-  for (int station = 0; station < stations; ++station) campus.add_station(kTasks.at(dice.weighted(totals)), dice);
+  campus.add_stations(kTasks, stations, dice);
   return campus.finish();
 }
 

@@ -6,10 +6,13 @@
 #include <map>
 
 #include "base/error.h"
+#include "commissioning/assign.h"
 #include "format/document.h"
 #include "format/write.h"
 #include "workload/campus.h"
+#include "workload/conveyors.h"
 #include "workload/dice.h"
+#include "workload/halls.h"
 #include "workload/works.h"
 
 namespace hollowmere::workload {
@@ -46,7 +49,7 @@ Stage draw_program(int index, Dice& dice) {
 
 class Script {
  public:
-  Script(const Works& works, const Recipe& recipe) : works_(works), dice_(recipe.seed) {
+  Script(const Works& works, const Recipe& recipe) : works_(works), dice_(recipe.seed), attached_(recipe.attached) {
     for (int index = 0; index < recipe.programs; ++index) programs_.push_back(draw_program(index, dice_));
     double total = 0;
     for (const Cell& cell : works.cells) demand_totals_.push_back(total += cell.demand);
@@ -112,6 +115,8 @@ class Script {
   void put(double at_ms, const std::string& id) {
     std::shared_ptr<Spec> spec = works_.stations.empty() ? draw_in_a_cell() : draw_at_station(id);
     spec->id = id;
+    spec->attached = attached_;
+    if (Stage& stage = spec->stages.front(); attached_ && stage.program.empty()) stage.program = "model-of-" + id;
     events_.push_back({.at_ms = at_ms, .op = Event::Op::put, .chain = std::move(spec), .id = id});
   }
 
@@ -161,6 +166,7 @@ class Script {
 
   const Works& works_;
   Dice dice_;
+  bool attached_;
   std::vector<double> demand_totals_;
   std::vector<Stage> programs_;
   std::vector<std::string> live_;
@@ -171,16 +177,12 @@ class Script {
 };
 
 void check(const Recipe& recipe) {
-  if (recipe.topology != "tree" && recipe.topology != "ring" && recipe.topology != "line" &&
-      recipe.topology != "campus") {
-    throw InputError("the topology must be tree, ring, line or campus, not " + format::quote(recipe.topology),
-                     "topology");
+  const Topology& topology = topology_named(recipe.topology);
+  if (topology.with_stations != nullptr && recipe.edge_nodes > kMaxCampusNodes) {
+    throw InputError(fmt::format("{} has at most {} edge nodes", topology.noun, kMaxCampusNodes), "edge_nodes");
   }
-  if (recipe.topology == "campus" && recipe.edge_nodes > kMaxCampusNodes) {
-    throw InputError(fmt::format("a generated campus has at most {} edge nodes", kMaxCampusNodes), "edge_nodes");
-  }
-  if (recipe.topology == "campus" && recipe.programs > 0) {
-    throw InputError("a campus has its own tasks, so it takes no number of programs", "programs");
+  if (topology.with_stations != nullptr && recipe.programs > 0) {
+    throw InputError(fmt::format("{} has its own tasks, so it takes no number of programs", topology.noun), "programs");
   }
   if (recipe.edge_nodes < 1 || recipe.edge_nodes > kMaxEdgeNodes) {
     throw InputError(fmt::format("a generated plant has from 1 to {} edge nodes", kMaxEdgeNodes), "edge_nodes");
@@ -195,43 +197,91 @@ void check(const Recipe& recipe) {
 }
 
 Works build(const Recipe& recipe) {
+  const Topology& topology = topology_named(recipe.topology);
   if (recipe.topology == "tree") return build_tree(recipe.edge_nodes);
-  if (recipe.topology != "campus") return build_row(recipe.edge_nodes, recipe.topology == "ring");
+  if (topology.with_stations == nullptr) return build_row(recipe.edge_nodes, recipe.topology == "ring");
   // A few stations are spare, for the chains that are added later.
-  const int stations = std::min(recipe.chains + recipe.chains / 50 + 1, 2 * kChainsOnACampusNode * recipe.edge_nodes);
+  const int stations = std::min(recipe.chains + recipe.chains / 50 + 1, 2 * topology.chains_for(recipe.edge_nodes));
   Dice dice(~recipe.seed);
-  return build_campus(recipe.edge_nodes, stations, dice);
+  return topology.with_stations(recipe.edge_nodes, stations, dice);
 }
 
-// The jitter of a hop stands for a switch that is a process. Across passive switches it is the senders that stall.
-void make_switches_passive(Layout& layout) {
-  constexpr std::int64_t kPortBytes = 512'000;
+// In a design without switches' memories, the jitter of a hop stands for a switch that is a process. Across passive
+// switches it is the senders that stall.
+void move_jitter_to_senders(Layout& layout) {
   constexpr double kStallUs = 500;
   const auto stall = static_cast<JitterIndex>(layout.profiles.size());
   layout.profiles.push_back({.name = "sender-stall", .table = {{kStallUs, 0}}});
   for (Node& node : layout.nodes) {
-    node.passive = node.kind == NodeKind::network_switch;
-    if (node.passive) node.port_buffer_bytes = kPortBytes;
-    if (!node.passive) node.stall = stall;
+    if (node.kind != NodeKind::network_switch) node.stall = stall;
   }
-  for (Link& link : layout.links) {
-    link.jitter = kNoJitter;
-    for (const NodeIndex end : {link.a, link.b})
-      layout.nodes[end].buffer_bytes += layout.nodes[end].passive ? kPortBytes : 0;
+  for (Link& link : layout.links) link.jitter = kNoJitter;
+}
+
+void make_switches_passive(Works& works) {
+  constexpr SwitchMemory kUsual{.port_bytes = 512'000};
+  Layout& layout = works.layout;
+  if (works.memories.empty()) move_jitter_to_senders(layout);
+  for (const Link& link : layout.links) {
+    for (const NodeIndex end : {link.a, link.b}) {
+      Node& node = layout.nodes[end];
+      if (node.kind != NodeKind::network_switch) continue;
+      const SwitchMemory memory = works.memories.empty() ? kUsual : works.memories.at(end);
+      node.passive = true;
+      node.port_buffer_bytes = memory.port_bytes;
+      node.buffer_bytes = memory.shared_bytes > 0 ? memory.shared_bytes : node.buffer_bytes + memory.port_bytes;
+    }
   }
+}
+
+// Each agent is declared able to fill all its links both ways, so that links and lanes are what limits such a plant.
+void declare_what_agents_carry(Layout& layout) {
+  std::vector<double> mbps(layout.nodes.size());
+  for (const Link& link : layout.links) {
+    for (const NodeIndex end : {link.a, link.b}) mbps[end] += 2 * link.mbps;
+  }
+  for (NodeIndex index = 0; index < mbps.size(); ++index) {
+    Node& node = layout.nodes[index];
+    if (!node.passive && node.hosts.empty())
+      node.carry_mbps = static_cast<std::int32_t>(std::clamp(mbps[index], 4e4, 1e7));
+  }
+}
+
+// As an owner would: with a class for small messages, and with what `assign` proposes for all chains of the scenario.
+Layout with_hosted_devices(Layout layout, const std::vector<Event>& scenario) {
+  constexpr int kHosts = 3;
+  layout.packets.small_dscp = 48;
+  layout.packets.small_pcp = 6;
+  return commissioning::assign(Plant(std::move(layout)), commissioning::chains_of(scenario), kHosts).layout;
 }
 
 }  // namespace
 
+const Topology& topology_named(const std::string& name) {
+  static constexpr std::array kTopologies{Topology{"tree", "a tree", 400, 7.5},
+                                          Topology{"ring", "a ring", 400, 7.5},
+                                          Topology{"line", "a line", 400, 7.5},
+                                          Topology{"campus", "a campus", 400, 15, build_campus},
+                                          Topology{"halls", "a plant of halls", 112, 13, build_halls},
+                                          Topology{"conveyors", "a plant of conveyors", 40, 35, build_conveyors}};
+  const auto* found = std::ranges::find(kTopologies, name, &Topology::name);
+  if (found != kTopologies.end()) return *found;
+  throw InputError("the topology must be tree, ring, line, campus, halls or conveyors, not " + format::quote(name),
+                   "topology");
+}
+
 Workload generate(const Recipe& recipe) {
   check(recipe);
   Works works = build(recipe);
-  if (recipe.passive) make_switches_passive(works.layout);
+  if (recipe.passive || recipe.hosted) make_switches_passive(works);
   Script script(works, recipe);
   script.load(recipe.chains);
   script.change(recipe.seconds, recipe.changes_per_second);
   if (recipe.storm) script.storm(recipe.seconds);
-  return {std::make_shared<const Plant>(std::move(works.layout)), script.finish()};
+  std::vector<Event> scenario = script.finish();
+  Layout layout = recipe.hosted ? with_hosted_devices(std::move(works.layout), scenario) : std::move(works.layout);
+  if (recipe.attached) declare_what_agents_carry(layout);
+  return {std::make_shared<const Plant>(std::move(layout)), std::move(scenario)};
 }
 
 void save(const Workload& workload, const std::string& folder) {

@@ -56,7 +56,7 @@ TEST(Generate, TheSameSeedGivesTheSameWorkload) {
 }
 
 TEST(Generate, EverySizeAndShapeIsConnectedAndReadsBack) {
-  for (const char* topology : {"tree", "ring", "line", "campus"}) {
+  for (const char* topology : {"tree", "ring", "line", "campus", "halls", "conveyors"}) {
     for (const int size : {1, 2, 3, 9, 41, 170, 401, 1'300}) {
       SCOPED_TRACE(std::string(topology) + " of " + std::to_string(size));
       const Workload made = generate({.topology = topology, .edge_nodes = size, .chains = 5, .storm = true});
@@ -67,6 +67,41 @@ TEST(Generate, EverySizeAndShapeIsConnectedAndReadsBack) {
       EXPECT_EQ(format::read_layout(format::parse_json(text)), made.plant->layout());
       EXPECT_EQ(format::parse_scenario(scenario_text(made), *made.plant).size(), made.scenario.size());
     }
+  }
+}
+
+TEST(Generate, HallsFeedTwoRoomsWithOverATerabitBesideLoopsThatAreDueWithinTheirPeriod) {
+  const Workload halls = generate({.topology = "halls", .edge_nodes = 112, .chains = 1'456, .seconds = 0});
+  double bits_a_second = 0;
+  int loops = 0, standbys = 0;
+  for (const Event& event : halls.scenario) {
+    const Spec& spec = *event.chain;
+    bits_a_second += 8e6 * spec.bytes / spec.period_us;
+    loops += spec.deadline_us <= 8'000 && spec.deadline_us == spec.period_us ? 1 : 0;
+    standbys += spec.deadline_us <= 8'000 && spec.standby ? 1 : 0;
+  }
+  EXPECT_GT(bits_a_second, 1e12);
+  EXPECT_GT(loops, 200);
+  EXPECT_GT(2 * standbys, loops);
+}
+
+TEST(Generate, AHostedPlantHasAgentsOnlyOnItsServersAndTheSameChains) {
+  for (const char* topology : {"tree", "ring", "line", "campus", "halls", "conveyors"}) {
+    SCOPED_TRACE(topology);
+    Recipe recipe{.topology = topology, .edge_nodes = 12, .chains = 100, .attached = true};
+    const Workload with_agents = generate(recipe);
+    recipe.hosted = true;
+    const Workload made = generate(recipe);
+    for (const Node& node : made.plant->nodes()) {
+      EXPECT_EQ(node.passive, node.kind == NodeKind::network_switch);
+      EXPECT_EQ(node.hosts.size(), node.kind == NodeKind::device ? 3 : 0);
+    }
+    EXPECT_EQ(scenario_text(made), scenario_text(with_agents));
+    std::string text;
+    format::write_layout(text, made.plant->layout());
+    EXPECT_EQ(format::read_layout(format::parse_json(text)), made.plant->layout());
+    for (const Event& event : format::parse_scenario(scenario_text(made), *made.plant))
+      EXPECT_TRUE(!event.chain || event.chain->attached);
   }
 }
 

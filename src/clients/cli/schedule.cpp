@@ -4,17 +4,15 @@
 #include <algorithm>
 #include <boost/json/value_from.hpp>
 #include <cmath>
-#include <filesystem>
 #include <map>
 #include <numeric>
 #include <variant>
 
 #include "base/percentile.h"
 #include "cli/command.h"
+#include "cli/files.h"
 #include "cli/terminal.h"
 #include "format/document.h"
-#include "format/lines.h"
-#include "format/mistakes.h"
 #include "format/read.h"
 #include "format/text.h"
 #include "format/write.h"
@@ -104,36 +102,6 @@ void print_for_a_person(const Offline::Tally& tally, const Summary& summary) {
   note_the_rest(tally.refused.size(), kShown);
 }
 
-// Only a scenario tells the time. Standard input can be read once, so this goes by the text.
-bool is_scenario(std::string_view text, std::string_view path) {
-  const auto has_a_time = [](const boost::json::value& item) {
-    return item.is_object() && item.get_object().contains("at_ms");
-  };
-  if (text.find("at_ms") == std::string_view::npos) return format::trimmed(text).empty();
-  if (format::has_yaml_name(path) || format::trimmed(text).starts_with('[')) {
-    const boost::json::value list = format::parse_document(text, path);
-    return list.is_array() && std::ranges::any_of(list.get_array(), has_a_time);
-  }
-  for (format::Lines lines(text); const auto line = lines.next();) {
-    if (has_a_time(format::parse_reply(*line))) return true;
-  }
-  return false;
-}
-
-using Input = std::variant<std::vector<Event>, client::Changes>;
-
-Input load_input(const std::string& path, const Plant& plant) {
-  std::error_code unreadable;  // which reading it as a file will report
-  if (std::filesystem::is_directory(path, unreadable)) return client::load_changes({&path, 1}, plant);
-  return format::naming(path, [&]() -> Input {
-    const std::string text = format::read_text(path);
-    if (is_scenario(text, path)) return format::parse_scenario(text, plant, path);
-    client::Changes changes;
-    client::parse_changes(text, path, plant, changes);
-    return changes;
-  });
-}
-
 int schedule(const Arguments& arguments) {
   const offline::Strategy strategy = strategy_named(arguments.text("--strategy"));
   if (strategy != offline::Strategy::ladders && (arguments.has("--together") || arguments.has("--make-room")))
@@ -142,11 +110,7 @@ int schedule(const Arguments& arguments) {
   if (strategy != offline::Strategy::ladders && plant->has_segments())
     throw InputError("--strategy compares ways to use slots, so it takes no plant with passive switches or hosts");
   if (!arguments.has("FILE")) throw InputError("name a scenario or chain files after the plant");
-  std::vector<Input> inputs;
-  format::Mistakes mistakes;
-  for (const std::string& path : arguments.list("FILE"))
-    mistakes.attempt([&] { inputs.push_back(load_input(path, *plant)); });
-  mistakes.raise();
+  const std::vector<Input> inputs = load_inputs(arguments.list("FILE"), *plant);
   Offline scheduler(plant, {strategy, arguments.has("--together"), arguments.has("--make-room")});
   for (const Input& input : inputs) {
     const auto* scenario = std::get_if<std::vector<Event>>(&input);

@@ -45,6 +45,7 @@ simulator::Settings settings_of(const Arguments& arguments, const Plant& plant) 
   settings.cycles = arguments.integer("--cycles", 1, 1'000'000'000);
   if (plant.has_segments() && settings.cycles * plant.timing().hyperperiod_us > simulator::kLongestWithSegmentsUs)
     throw InputError("--cycles: across passive switches, so many hyperperiods may come to at most 20 days");
+  settings.aimed_rounds = arguments.integer("--aim", 0, 1'000'000);
   settings.seed = arguments.integer("--seed", 0, INT64_MAX);
   settings.threads = arguments.has("--threads") ? arguments.integer("--threads", 1, 1'024) : usable_cores();
   for (const std::string& skew : arguments.list("--skew")) settings.clock_ahead_us.insert(read_skew(skew, plant));
@@ -152,6 +153,8 @@ const Registration kSimulate({
      {"--skew", "NODE=US: that node's clock runs so many microseconds ahead", Option::list},
      {"--fail", "This node, link or zone falls silent after a second, and nothing is repaired"},
      {"--unpaced", "Send each message across passive switches all at once, to see what pacing prevents", Option::flag},
+     {"--aim", "Add so many rounds in which all segments leave their slots and aim their bursts at the same ports",
+      Option::optional, "0"},
      {"--threads", "[default: one for each core]"}},
     simulate,
 });

@@ -1,11 +1,44 @@
+#include <algorithm>
+
 #include "cli/command.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
+#include "commissioning/assign.h"
 #include "format/plant_limits.h"
 #include "format/write.h"
+#include "model/trees.h"
 
 namespace hollowmere::cli {
 namespace {
+
+// A trunk that stays below this share has short queues in any tree.
+constexpr double kRoomyTrunk = 0.25;
+
+void name_assign_if_it_helps(const Plant& plant, const client::Changes& changes) {
+  if (changes.list.empty()) {
+    // Without the chains, only the number of devices can tell.
+    constexpr std::ptrdiff_t kManyDevices = 20;
+    const auto is_open = [&](const Link& link) {
+      return !link.trees && (plant.is_hosted(link.a) || plant.is_hosted(link.b));
+    };
+    if (const auto open = std::ranges::count_if(plant.links(), is_open);
+        open >= kManyDevices && plant.trees().count() > 1)
+      say("{} hosted devices state no tree, so all are in the first of {}. `assign` spreads them, which often lets "
+          "more chains fit.",
+          open, plant.trees().count());
+    return;
+  }
+  const commissioning::Assignment better = commissioning::assign(plant, specs_in(changes), 0);
+  if (better.fullest_trunk_before > std::max(kRoomyTrunk, 1.1 * better.fullest_trunk_after)) {
+    say("`assign` would help: it spreads {} over the trees, so that the fullest trunk has about {:.0f}% of its rate "
+        "booked in place of {:.0f}%.",
+        counted(better.given_trees, "hosted device"), 100 * better.fullest_trunk_after,
+        100 * better.fullest_trunk_before);
+  }
+  if (better.given_small > 0)
+    say("`assign` would help: it gives the small class to {} with no stated class.",
+        counted(better.given_small, "hosted device"));
+}
 
 int validate(const Arguments& arguments) {
   const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
@@ -22,6 +55,7 @@ int validate(const Arguments& arguments) {
       duration_text(plant->timing().slot_us));
   if (arguments.has("--file"))
     say("So is what -f gives: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
+  name_assign_if_it_helps(*plant, changes);
   return kOk;
 }
 
