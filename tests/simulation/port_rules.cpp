@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <optional>
 #include <tuple>
 
 #include "model/passive.h"
+#include "model/segment.h"
 #include "model/walk.h"
 
 namespace hollowmere::simulation {
@@ -14,6 +16,7 @@ namespace {
 
 constexpr double kMostBooked = 0.95;
 constexpr double kRounding = 1e-7;
+constexpr double kSettledUs = 0.5;
 
 // The link over which frames come to a port, or none at their sender.
 using Input = std::optional<ResourceIndex>;
@@ -33,14 +36,21 @@ struct Stream {
   }
 };
 
+using Inputs = std::map<Input, std::vector<Stream>>;
+using QueueName = std::pair<ResourceIndex, QueueClass>;
+// The longest stay in each queue, as far as it is known.
+using Levels = std::map<QueueName, double>;
+
 struct Port {
-  std::map<Input, std::vector<Stream>> inputs;
+  std::map<QueueClass, Inputs> classes;
   double rate = 0;
   double keep_alive_rate = 0;
-  Micros allowed_us = kNever;  // the shortest `queue_us` of its segments
 };
 
 using Ports = std::map<ResourceIndex, Port>;
+
+// Whether a segment's hops each have a time of their own. Otherwise the first has one for all.
+bool is_listed(const Segment& segment) { return segment.hops.back().queue_us > 0; }
 
 double speed_of(const Plant& plant, ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps / 8; }
 
@@ -48,8 +58,8 @@ double keep_alive_rate_of(const Grant& grant) {
   return (grant.tick_us == 0 || grant.tick_us >= 10'000 ? 400.0 : grant.tick_us >= 5'000 ? 800.0 : 1'200.0) / 10'000;
 }
 
-void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& ports) {
-  std::map<std::tuple<ResourceIndex, Input, NodeIndex, Message, std::uint16_t>, Stream> streams;
+void add_chain(const Plant& plant, const std::vector<Holding>& grants, Levels& levels, Ports& ports) {
+  std::map<std::tuple<ResourceIndex, QueueClass, Input, NodeIndex, Message, std::uint16_t>, Stream> streams;
   for (const Holding& holding : grants) {
     const std::vector<Hop>& hops = holding.grant->hops;
     NodeIndex sender = 0;
@@ -67,19 +77,20 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Ports& po
                static_cast<double>(hop.hop->frame_bytes), static_cast<double>(send_window_us(plant, sender)),
                joins_agents ? keep_alive_rate_of(*holding.grant) : 0, !plant.is_hosted(sender)};
       }
-      Stream& all = streams.try_emplace({hop.resource, input, sender, hop.message, hop.hop->pacer}, own).first->second;
+      const QueueClass queue = hop.hop->queue_class;
+      Stream& all =
+          streams.try_emplace({hop.resource, queue, input, sender, hop.message, hop.hop->pacer}, own).first->second;
       all = {std::max(all.rate, own.rate), std::max(all.frame_bytes, own.frame_bytes), std::max(all.lag_us, own.lag_us),
              std::max(all.keep_alive_rate, own.keep_alive_rate),
              all.has_whole_frames && all.frame_bytes == own.frame_bytes};
-      Micros& allowed_us = ports[hop.resource].allowed_us;
-      allowed_us = std::min<Micros>(allowed_us, hop.hop->queue_us);
       input = hop.resource;
-      own.lag_us += static_cast<double>(hop.hop->queue_us + longest_crossing_us(plant, hop.resource));
+      own.lag_us += is_listed(segment_at(hops, hop.index)) ? hop.hop->queue_us : levels[{hop.resource, queue}];
+      own.lag_us += static_cast<double>(longest_crossing_us(plant, hop.resource));
     }
   }
   for (const auto& [key, stream] : streams) {
     Port& port = ports[std::get<0>(key)];
-    port.inputs[std::get<1>(key)].push_back(stream);
+    port.classes[std::get<1>(key)][std::get<2>(key)].push_back(stream);
     port.rate += stream.rate;
     port.keep_alive_rate += stream.keep_alive_rate;
   }
@@ -94,7 +105,7 @@ double passes_in(const Plant& plant, Input input, double us) {
 
 // What has come and not left is largest when a pacer has just got another frame, or when a cable has just caught up
 // with its pacers. This goes from one such time to the next, until even an even flow could not queue more.
-double backlog_of(const Plant& plant, const Port& port, double service_rate) {
+double backlog_of(const Plant& plant, const Inputs& inputs, double service_rate) {
   constexpr int kMostTimes = 2'000;  // in a port that is booked in full, the queue never shrinks
   double most = 0;
   double us = 0;
@@ -102,7 +113,7 @@ double backlog_of(const Plant& plant, const Port& port, double service_rate) {
     double backlog = -service_rate * us;
     double even_backlog = backlog;
     double next_us = std::numeric_limits<double>::infinity();
-    for (const auto& [input, streams] : port.inputs) {
+    for (const auto& [input, streams] : inputs) {
       double bytes = 0;
       double slope = 0;
       for (const Stream& one : streams) {
@@ -124,6 +135,34 @@ double backlog_of(const Plant& plant, const Port& port, double service_rate) {
   return most;
 }
 
+// Raises the port's levels to what its streams can cause, and gives the most bytes that wait in it. A small frame waits
+// for a large one that has begun, and a large one for all small ones.
+double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Levels& levels) {
+  double most = 0;
+  double service_rate = static_cast<double>(plant.capacity(link)) / plant.timing().slot_us;
+  auto before = static_cast<double>(other_bytes(plant, link));
+  for (const QueueClass queue : {QueueClass::small, QueueClass::large}) {
+    const auto found = port.classes.find(queue);
+    if (found == port.classes.end()) continue;
+    const double begun = queue == QueueClass::small ? static_cast<double>(full_frame(plant)) : 0;
+    const double ahead = backlog_of(plant, found->second, service_rate) + std::max(before, begun);
+    levels[{link, queue}] = std::max(levels[{link, queue}], ahead / service_rate);
+    most = std::max(most, ahead);
+    for (const auto& [input, streams] : found->second) {
+      for (const Stream& one : streams) {
+        before += one.even_bytes_in(0);
+        service_rate -= one.rate;
+      }
+    }
+  }
+  return most;
+}
+
+double sum_of(const Levels& levels) {
+  return std::accumulate(levels.begin(), levels.end(), 0.0,
+                         [](double sum, const auto& one) { return sum + one.second; });
+}
+
 }  // namespace
 
 void PortRules::book(const Plant& plant, const Chain& chain) {
@@ -137,8 +176,17 @@ void PortRules::book(const Plant& plant, const Chain& chain) {
 }
 
 void PortRules::require_room(const Plant& plant, Revision revision) const {
+  // The levels of a ring depend on each other. They rise from zero until all hold, or are past any allowance.
   Ports ports;
-  for (const auto& [id, grants] : grants_) add_chain(plant, grants, ports);
+  Levels levels;
+  std::map<ResourceIndex, double> ahead;
+  const auto is_hopeless = [](const auto& level) { return !(level.second <= kMaxQueueUs); };
+  for (double before = -1; sum_of(levels) > before + kSettledUs && std::ranges::none_of(levels, is_hopeless);) {
+    before = sum_of(levels);
+    ports.clear();
+    for (const auto& [id, grants] : grants_) add_chain(plant, grants, levels, ports);
+    for (const auto& [link, port] : ports) ahead[link] = raise_levels(plant, link, port, levels);
+  }
   const auto require = [&](double used, double limit, std::string_view what, PartIndex part) {
     world_.require(used <= limit * (1 + kRounding), "revision {} overbooks the {} of {}: {:.2f} of {:.2f}", revision,
                    what, plant.part_id(part), used, limit);
@@ -154,15 +202,28 @@ void PortRules::require_room(const Plant& plant, Revision revision) const {
       require(port.rate + port.keep_alive_rate + (back != ports.end() ? back->second.keep_alive_rate : 0),
               kMostBooked * speed_of(plant, link), "link's speed", part_of(link));
     }
-    const double ahead = backlog_of(plant, port, reservable) + static_cast<double>(other_bytes(plant, link));
-    require(ahead / reservable, static_cast<double>(port.allowed_us), "queue's time", part_of(link));
     if (!plant.is_passive(node)) continue;
-    const double bytes = ahead + static_cast<double>(full_frame(plant));
+    const double bytes = ahead[link] + static_cast<double>(full_frame(plant));
     require(bytes, static_cast<double>(port_buffer_bytes(plant.nodes()[node])), "port's memory", part_of(link));
     memory[node] += bytes;
   }
   for (const auto& [node, bytes] : memory)
     require(bytes, static_cast<double>(plant.nodes()[node].buffer_bytes), "switch's memory", node_part(node));
+  for (const auto& [id, grants] : grants_) {
+    for (const Holding& holding : grants) {
+      for (const Segment& segment : segments_of(holding.grant->hops)) {
+        double stays_us = 0;
+        for (const Hop& hop : segment.hops) {
+          const double level = levels[{hop.resource, hop.queue_class}];
+          stays_us += level;
+          if (is_listed(segment)) require(level, hop.queue_us, "queue's time", part_of(hop.resource));
+        }
+        if (!is_listed(segment))
+          require(stays_us, segment.hops.front().queue_us, "segment's allowance",
+                  part_of(segment.hops.front().resource));
+      }
+    }
+  }
 }
 
 }  // namespace hollowmere::simulation

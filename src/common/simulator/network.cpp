@@ -29,7 +29,9 @@ Network::RouteId Network::add_route(ChainKey chain, Message message, const Segme
               {},
               &pacer,
               slot / segment.run().amount,
-              picos(send_window_us(plant_, sender))};
+              picos(send_window_us(plant_, sender)),
+              picos(segment.allowance_us()),
+              segment.lists_its_queues()};
   for (const Hop& hop : segment.hops) {
     const NodeIndex at = plant_.from(hop.resource);
     const auto [port, is_new] =
@@ -49,9 +51,10 @@ void Network::send(Sending sending) {
   }
   const std::uint32_t transfer = free_transfers_.back();
   free_transfers_.pop_back();
-  const auto stalls_at =
-      static_cast<std::int64_t>(mix(sending.seed) % ceil_div(sending.wire_bytes, full_frame(plant_)));
-  transfers_[transfer] = {.sending = std::move(sending), .stalls_at_bytes = stalls_at * full_frame(plant_)};
+  if (sending.frame_bytes == 0) sending.frame_bytes = full_frame(plant_);
+  const auto frame = static_cast<std::int64_t>(mix(sending.seed) % ceil_div(sending.wire_bytes, sending.frame_bytes));
+  const std::int64_t stalls_at_bytes = sending.is_steady ? -1 : frame * sending.frame_bytes;
+  transfers_[transfer] = {.sending = std::move(sending), .stalls_at_bytes = stalls_at_bytes};
   pace(transfer);
 }
 
@@ -88,7 +91,7 @@ void Network::emit(Event event) {
     return forward(event);
   }
   if (!settings_.unpaced && now_ < pacer.next - route.window) return pace(event.transfer);
-  event.bytes = std::min(own.sending.wire_bytes - own.sent_bytes, full_frame(plant_));
+  event.bytes = std::min(own.sending.wire_bytes - own.sent_bytes, own.sending.frame_bytes);
   own.sent_bytes += event.bytes;
   event.is_last = own.sent_bytes == own.sending.wire_bytes;
   pacer.next = std::max(pacer.next, now_) + time_for(route.hops.front().frame_bytes, route.picos_a_byte);
@@ -125,26 +128,58 @@ void Network::forward(Event event) {
     if (!event.is_last) return;
     event.bytes = 0;
   }
-  if (event.bytes > 0) {
-    const std::uint64_t bits = mix(own.sending.seed + event.order);
-    if (port->busy_until <= now_)
-      port->busy_until = now_ + (bits % 2 == 0 ? time_for(other_bytes(plant_, port->link), port->picos_a_byte) : 0);
-    port->busy_until += time_for(event.bytes, port->picos_a_byte);
-    if (owner != nullptr) {
-      port->held.push_back({port->busy_until, event.bytes});
-      port->held_bytes += event.bytes;
-      owner->held_bytes += event.bytes;
-    }
-    const double stay =
-        static_cast<double>(port->busy_until - now_) / static_cast<double>(picos(route.hops[event.hop].queue_us));
-    counts_.longest_stay = std::max(counts_.longest_stay, stay);
+  if (owner != nullptr) {
+    port->held_bytes += event.bytes;
+    owner->held_bytes += event.bytes;
+  }
+  const bool is_first = port->small.empty() && port->large.empty();
+  if (is_first && port->busy_until <= now_) {
+    const bool is_blocked = event.bytes > 0 && mix(own.sending.seed + event.order) % 2 == 0;
+    port->busy_until = now_ + (is_blocked ? time_for(other_bytes(plant_, port->link), port->picos_a_byte) : 0);
+    if (port->busy_until == now_) return transmit(event);
+  }
+  (route.hops.front().queue_class == QueueClass::small ? port->small : port->large).push_back(event);
+  if (is_first) wake_when_free(*port);
+}
+
+// While any packet waits in a port, exactly one such event is on its way. It names the port by a packet that waits.
+void Network::wake_when_free(const Port& port) {
+  Event event = (port.small.empty() ? port.large : port.small).front();
+  event.at = port.busy_until;
+  event.frees_port = true;
+  schedule(event);
+}
+
+void Network::serve(Port& port) {
+  std::deque<Event>& queue = port.small.empty() ? port.large : port.small;
+  const Event packet = queue.front();
+  queue.pop_front();
+  transmit(packet);
+  if (!port.small.empty() || !port.large.empty()) wake_when_free(port);
+}
+
+// Nothing interrupts a packet that has begun to leave.
+void Network::transmit(Event packet) {
+  const Transfer& own = transfers_[packet.transfer];
+  const Route& route = routes_[own.sending.route];
+  const auto [port, owner] = route.ports[packet.hop];
+  port->busy_until = now_ + time_for(packet.bytes, port->picos_a_byte);
+  if (packet.bytes > 0) {
+    if (owner != nullptr) port->held.push_back({port->busy_until, packet.bytes});
+    const Picos stay = port->busy_until - packet.at;
+    packet.stayed += stay;
+    const double share = route.lists_its_queues
+                             ? static_cast<double>(stay) / static_cast<double>(picos(route.hops[packet.hop].queue_us))
+                             : static_cast<double>(packet.stayed) / static_cast<double>(route.allowance);
+    counts_.longest_stay = std::max(counts_.longest_stay, share);
     const Link& link = plant_.links()[index_of_resource(port->link)];
-    const Picos crossing = picos(link.delay_us + draw_jitter(plant_.jitter(link.jitter), uniform(bits)));
+    const double u = uniform(mix(own.sending.seed + packet.order));
+    const Picos crossing = picos(link.delay_us + draw_jitter(plant_.jitter(link.jitter), u));
     port->last_arrival = std::max(port->last_arrival, port->busy_until + crossing);
   }
-  event.at = std::max(now_, port->last_arrival);
-  if (++event.hop < route.ports.size()) return schedule(event);
-  if (event.is_last) finish(event.transfer, own.is_torn ? Outcome::dropped : Outcome::arrived, event.at);
+  packet.at = std::max(now_, port->last_arrival);
+  if (++packet.hop < route.ports.size()) return schedule(packet);
+  if (packet.is_last) finish(packet.transfer, own.is_torn ? Outcome::dropped : Outcome::arrived, packet.at);
 }
 
 void Network::finish(std::uint32_t transfer, Outcome outcome, Picos at) {
@@ -158,7 +193,11 @@ void Network::run_until(Micros us) {
     const Event event = events_.top();
     events_.pop();
     now_ = event.at;
-    event.hop == 0 ? emit(event) : forward(event);
+    if (event.frees_port) {
+      serve(*routes_[transfers_[event.transfer].sending.route].ports[event.hop].first);
+    } else {
+      event.hop == 0 ? emit(event) : forward(event);
+    }
   }
 }
 

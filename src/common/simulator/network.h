@@ -1,7 +1,8 @@
 #pragma once
 
-// Plays segments packet by packet: through each sender's pacer, and through first-in, first-out queues with finite
-// memory. It knows nothing of how ports are booked, so it can show that rule wrong.
+// Plays segments packet by packet: through each sender's pacer, and through ports with finite memory. A port has a
+// first-in, first-out queue for each class, and serves the small one first. This knows nothing of how ports are booked,
+// so it can show that rule wrong.
 
 #include <absl/container/node_hash_map.h>
 #include <cstdint>
@@ -28,6 +29,8 @@ class Network {
     Micros stall_us = 0;
     std::uint64_t seed = 0;
     std::function<void(Outcome, Micros at_us)> on_end;
+    std::int64_t frame_bytes = 0;  // zero for full frames
+    bool is_steady = false;        // it stays a whole window ahead to its end
   };
 
   // Both must outlive this.
@@ -46,13 +49,27 @@ class Network {
     Picos until;
     std::int64_t bytes;
   };
+  // A packet comes to a port, or that port gets free. A packet comes to the first one when its pacer lets it go.
+  struct Event {
+    Picos at;
+    std::uint64_t order;
+    Picos stayed;  // in the queues before
+    std::uint32_t transfer;
+    std::uint16_t hop : 15;
+    bool frees_port : 1;
+    std::uint16_t bytes : 15;
+    bool is_last : 1;
+    bool operator<(const Event& other) const { return at != other.at ? at > other.at : order > other.order; }
+  };
   struct Port {
     ResourceIndex link = 0;
     double picos_a_byte = 0;
     Picos busy_until = INT64_MIN;
     Picos last_arrival = INT64_MIN;  // at the other end
-    std::deque<Held> held;
-    std::int64_t held_bytes = 0;
+    std::deque<Event> small;         // these two have the packets that have not begun to leave
+    std::deque<Event> large;
+    std::deque<Held> held;        // those that have
+    std::int64_t held_bytes = 0;  // of all three
   };
   struct Switch {
     std::vector<Port*> ports;
@@ -69,6 +86,8 @@ class Network {
     Pacer* pacer;
     double picos_a_byte;
     Picos window;
+    Picos allowance;
+    bool lists_its_queues;
   };
   struct Transfer {
     Sending sending;
@@ -76,21 +95,14 @@ class Network {
     std::int64_t stalls_at_bytes = 0;
     bool is_torn = false;
   };
-  // A packet comes to a port. At the first port, that is when its pacer lets it go.
-  struct Event {
-    Picos at;
-    std::uint64_t order;
-    std::uint32_t transfer;
-    std::uint16_t hop;
-    std::uint16_t bytes : 15;
-    bool is_last : 1;
-    bool operator<(const Event& other) const { return at != other.at ? at > other.at : order > other.order; }
-  };
 
   void schedule(Event event);
   void pace(std::uint32_t transfer);
   void emit(Event event);
   void forward(Event event);
+  void serve(Port& port);
+  void wake_when_free(const Port& port);
+  void transmit(Event packet);
   void let_go(Port& port, Switch& owner) const;
   bool has_memory(Port& port, Switch& owner, std::int64_t bytes);
   void finish(std::uint32_t transfer, Outcome outcome, Picos at);

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "model/load.h"
+#include "simulator/aimed_bursts.h"
 #include "simulator/flow.h"
 
 namespace hollowmere::simulator {
@@ -97,9 +98,10 @@ std::vector<Delivery> simulate(const Plant& plant, std::span<const ChainPtr> cha
     for (std::size_t i = 1; i < std::min<std::size_t>(settings.threads, groups.size()); ++i) others.emplace_back(work);
     work();
   }
-  for (const PacketCounts& own : packets != nullptr ? counts : std::vector<PacketCounts>())
-    *packets = {packets->sent + own.sent, packets->dropped + own.dropped,
-                std::max(packets->longest_stay, own.longest_stay)};
+  if (packets != nullptr) {
+    for (const PacketCounts& own : counts) packets->add(own);
+    if (settings.aimed_rounds > 0) packets->add(play_aimed_bursts(plant, chains, settings));
+  }
 
   std::vector<Delivery> deliveries;
   deliveries.reserve(flows.size());

@@ -3,6 +3,7 @@
 // Runs a ledger in virtual time. It draws jitter, moves each message through its budget and spends the capacity of the
 // slots that it uses. It calls nothing in src/common/analysis, so a wrong proof or an overbooked table shows as misses.
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -38,13 +39,20 @@ struct Settings {
   bool meter_every_slot = false;
   // The senders of segments send each message all at once. It shows what pacing prevents, and that queues are finite.
   bool unpaced = false;
+  // After the cycles, so many rounds in which the senders of all segments aim at the same ports (aimed_bursts.h).
+  std::uint64_t aimed_rounds = 0;
 };
 
 // What became of the packets of all segments.
 struct PacketCounts {
   std::uint64_t sent = 0;
   std::uint64_t dropped = 0;  // for lack of memory in a switch
-  double longest_stay = 0;    // in any queue, as a share of what the packet's grant allows for there
+  // In all queues of a segment as a share of its allowance, or in one queue as a share of the time listed for that.
+  double longest_stay = 0;
+
+  void add(const PacketCounts& more) {
+    *this = {sent + more.sent, dropped + more.dropped, std::max(longest_stay, more.longest_stay)};
+  }
 };
 
 // One entry for each chain that is not over, in the order given. A message that was too late for its budget or its

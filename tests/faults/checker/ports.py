@@ -1,16 +1,20 @@
 """The capacity rules of docs/switches.md for segments, and of docs/programs.md for what agents carry.
 
-Rates are in bytes a slot and times in slots, all as exact fractions.
+Rates are in bytes a slot.
 """
 from collections import Counter, defaultdict, namedtuple
 from fractions import Fraction
-from math import inf
+from itertools import chain
+from math import ceil, inf
 
 from checker import specs
 from checker.books import limits_of
 from checker.statuses import fallbacks, spec_of
 
-Flow = namedtuple("Flow", "rate frames lag_us queue_us keep_alive_bytes is_hosted")
+Flow = namedtuple("Flow", "rate frame lag_us keep_alive_bytes counts_frames")
+# `queue_us` is a total, or a list with a time for each port. The flow is as it leaves the sender.
+Segment = namedtuple("Segment", "pacer ports queue queue_us flow")
+ROUNDING = 1e-6  # of a byte
 
 
 class Cabling:
@@ -18,6 +22,7 @@ class Cabling:
         self.nodes = {node["id"]: node for node in plant["nodes"]}
         self.links = {link["id"]: link for link in plant["links"]}
         self.profiles = plant.get("jitter", {})
+        self.classes = ("large", "small") if "small_dscp" in plant else ("large",)
         self.mtu = plant.get("mtu", 1500)
         self.full_frame = self.mtu + 42
         self.neighbours = defaultdict(list)
@@ -66,110 +71,168 @@ class Cabling:
 
 
 class Ports:
-    """A port is a link with the node that sends on it."""
+    """A port is a link with the node that sends on it. It has a queue for each class, and serves the small one first.
+
+    A queue's level is the longest stay in it. Levels lengthen the lags at later ports and so depend on each other,
+    also in circles. They begin at zero and rise until they all hold, or until one passes a limit.
+    """
 
     def __init__(self, plant):
         self._cabling, self._limits, self._slot_us = Cabling(plant), limits_of(plant), plant["slot_us"]
         self._frame = self._cabling.full_frame
-        self._flows = defaultdict(dict)  # port -> the link before it and a pacer -> flow
+        self._crossings = {}  # by link
+        self._segments = []
+        self._passing = defaultdict(list)  # port -> each segment that passes it, with the port's place in that
 
     def enter(self, status):
+        cabling = self._cabling
         for grant in status["grants"] + fallbacks(status):
             for hop, _, message in specs.hops(grant):
-                if "links" in hop:
-                    full, last = self._cabling.frames(spec_of(status, grant), hop, message)
-                    self._add((status["id"], hop["from"], message, hop["pacer"]), hop, self._frame if full else last,
-                              grant.get("tick_us", 10_000))
+                if "links" not in hop:
+                    continue
+                full, last = cabling.frames(spec_of(status, grant), hop, message)
+                stops, tick_us = cabling.stops(hop), grant.get("tick_us", 10_000)
+                keep_alive_bytes = 400 if tick_us >= 10_000 else 800 if tick_us >= 5_000 else 1_200
+                flow = Flow(hop["runs"][0][2], self._frame if full else last,
+                            cabling.nodes[hop["from"]].get("send_window_us", 250),
+                            0 if any(map(cabling.hosts, stops)) else keep_alive_bytes, not cabling.hosts(hop["from"]))
+                segment = Segment((status["id"], hop["from"], message, hop["pacer"]), list(zip(hop["links"], stops)),
+                                  hop.get("class", "large"), hop["queue_us"], flow)
+                self._segments.append(segment)
+                for place, port in enumerate(segment.ports):
+                    self._crossings[port[0]] = float(cabling.crossing_us(port[0]))
+                    self._passing[port].append((segment, place))
 
-    def _add(self, pacer, hop, frame, tick_us):
-        lag_us, before = self._cabling.nodes[hop["from"]].get("send_window_us", 250), None
-        joins_agents = not any(map(self._cabling.hosts, self._cabling.stops(hop)))
-        keep_alive_bytes = (400 if tick_us >= 10_000 else 800 if tick_us >= 5_000 else 1_200) * joins_agents
-        for link, at, queue_us in zip(hop["links"], self._cabling.stops(hop), hop["queue_us"]):
-            known = self._flows[link, at].get((before, pacer), Flow(0, frozenset(), 0, inf, 0, False))
-            self._flows[link, at][before, pacer] = Flow(max(known.rate, hop["runs"][0][2]), known.frames | {frame},
-                                                        max(known.lag_us, lag_us), min(known.queue_us, queue_us),
-                                                        max(known.keep_alive_bytes, keep_alive_bytes),
-                                                        bool(self._cabling.hosts(hop["from"])))
-            lag_us, before = lag_us + queue_us + self._cabling.crossing_us(link), link
+    def _flows(self, port, levels):
+        """By class and the link before. Segments that share a pacer count once, with the worst of their numbers."""
+        by_pacer = {}
+        for (pacer, ports, queue, queue_us, flow), place in self._passing[port]:
+            stays = queue_us[:place] if isinstance(queue_us, list) else [levels[one, queue] for one in ports[:place]]
+            lag_us = flow.lag_us + sum(stays) + sum(self._crossings[link] for link, _ in ports[:place])
+            key = queue, ports[place - 1][0] if place else None, pacer
+            known = by_pacer.get(key, flow)
+            by_pacer[key] = Flow(max(known.rate, flow.rate), max(known.frame, flow.frame), max(known.lag_us, lag_us),
+                                 max(known.keep_alive_bytes, flow.keep_alive_bytes),
+                                 known.counts_frames and known.frame == flow.frame)
+        flows = {"small": defaultdict(list), "large": defaultdict(list)}
+        for (queue, before, _), flow in by_pacer.items():
+            flows[queue][before].append(flow)
+        return flows
 
-    def _brought(self, flow, us, counts_frames=False):
-        """The most that a flow brings in that time."""
-        frame, more = max(flow.frames), Fraction(flow.rate * (flow.lag_us + us), self._slot_us)
-        is_even = len(flow.frames) == 1 and not flow.is_hosted
-        return frame + (more // frame * frame if counts_frames and is_even else more // 1 if counts_frames else more)
+    def _brought(self, flows, us):
+        """The most that these bring in that time."""
+        return sum(flow.frame + flow.rate * (flow.lag_us + us) / self._slot_us for flow in flows)
+
+    def _brought_in_frames(self, flows, us):
+        return sum(frame + rate * (lag_us + us) // (self._slot_us * unit) * unit
+                   for rate, frame, lag_us, _, counts_frames in flows for unit in [frame if counts_frames else 1])
 
     def _line(self, link):
-        """What a cable can pass at once, and then in each slot."""
-        line = Fraction(str(self._cabling.links[link]["mbps"])) * self._slot_us / 8
-        return self._frame + line * self._cabling.crossing_us(link) / self._slot_us, line
+        """What a cable can pass at once, and then in each slot. No cable limits a sender's own frames."""
+        if link is None:
+            return inf, 0
+        line = self._cabling.links[link]["mbps"] * self._slot_us / 8
+        return self._frame + line * self._crossings[link] / self._slot_us, line
 
-    def _backlog_of_frames(self, port):
-        """The lesser of the backlog, and of what counting whole frames in 32 steps gives."""
-        flows, capacity = self._flows[port], self._limits[port]
-        step_us = -(-4 * self._frame * self._slot_us // capacity)
-        sent = [Fraction(capacity * step_us * steps, self._slot_us) for steps in range(33)]
-        backlogs = [sum(self._brought(flow, 32 * step_us) for flow in flows.values()) - sent[32]]
-        for steps in range(1, 33):
-            come = Counter()
-            for (before, _), flow in flows.items():
-                come[before] += self._brought(flow, steps * step_us, counts_frames=True)
-            for before in come.keys() - {None}:
-                head, line = self._line(before)
-                come[before] = min(come[before], head + line * steps * step_us / self._slot_us)
-            backlogs.append(sum(come.values()) - sent[steps - 1])
-        return min(self._backlog(port), max(backlogs))
-
-    def _backlog(self, port):
+    def _backlog(self, _port, inputs, served):
         """Each input brings the least of its lines, each a burst and a rate. The worst time is where two cross."""
-        sums = defaultdict(lambda: (0, 0))
-        for (before, _), flow in self._flows[port].items():
-            burst, rate = sums[before]
-            sums[before] = burst + self._brought(flow, 0), rate + flow.rate
-        inputs, times = [], [0]
-        for before, (burst, rate) in sums.items():
-            inputs.append([(burst, rate)])
-            if before is not None:
-                head, line = self._line(before)
-                inputs[-1].append((head, line))
-                if line > rate and burst > head:
-                    times.append((burst - head) / (line - rate))
-        return max(sum(min(burst + rate * time for burst, rate in lines) for lines in inputs)
-                   - self._limits[port] * time for time in times)
+        lines = [(self._brought(flows, 0), sum(flow.rate for flow in flows), *self._line(before))
+                 for before, flows in inputs.items()]
+        times = [(burst - head) / (line - rate) for burst, rate, head, line in lines if line > rate and burst > head]
+        return max(sum(min(burst + rate * time, head + line * time) for burst, rate, head, line in lines)
+                   - served * time for time in [0, *times])
 
-    def _lacks_room_for_keep_alives(self, name, rate):
-        """Each flow between agents takes its bytes in each 10 ms of both directions, and 5% of the link stays free."""
-        link = self._cabling.links[name]
-        taken = sum(flow.keep_alive_bytes for end in "ab" for flow in self._flows.get((name, link[end]), {}).values())
-        mbps = 8 * (Fraction(rate, self._slot_us) + Fraction(taken, 10_000))
-        return mbps > 0.95000001 * link["mbps"] and not any(self._cabling.hosts(link[end]) for end in "ab")
+    def _backlog_of_frames(self, port, inputs, served):
+        """The lesser of the backlog, and of what counting whole frames in 32 steps gives."""
+        step_us = -(-4 * self._frame * self._slot_us // self._limits[port])
+        step = step_us / self._slot_us
+        even = self._backlog(port, inputs, served)
+        most = sum(self._brought(flows, 32 * step_us) for flows in inputs.values()) - served * 32 * step
+        lines = [(flows, *self._line(before)) for before, flows in inputs.items()]
+        for steps in range(1, 33):
+            if most >= even:
+                return even
+            come = sum(min(self._brought_in_frames(flows, steps * step_us), head + line * steps * step)
+                       for flows, head, line in lines)
+            most = max(most, come - served * (steps - 1) * step)
+        return min(most, even)
+
+    def _worst(self, port, levels, backlog):
+        """For each class in use: the bytes that leave from a frame's coming until it has left, and that time.
+
+        A small frame waits for a large one that has begun. A large frame waits for all small ones, even later ones.
+        """
+        flows, capacity, worst = self._flows(port, levels), self._limits[port], {}
+        other = self._cabling.links[port[0]].get("other_bytes", self._frame)
+        small = list(chain.from_iterable(flows["small"].values()))
+        for queue, served, before in (("small", capacity, max(other, self._frame)),
+                                      ("large", capacity - sum(flow.rate for flow in small),
+                                       other + self._brought(small, 0))):
+            if flows[queue]:
+                ahead = backlog(port, flows[queue], served) + before - ROUNDING
+                worst[queue] = ahead, ceil(ahead * self._slot_us / served)
+        return worst
+
+    def _rate_faults(self):
+        """Each flow between agents takes its keep-alives in each 10 ms of both directions, and 5% stays free."""
+        flows = {port: [flow for inputs in self._flows(port, Counter()).values() for some in inputs.values()
+                        for flow in some] for port in self._passing}
+        for (name, at), own in flows.items():
+            link, rate, capacity = self._cabling.links[name], sum(flow.rate for flow in own), self._limits[name, at]
+            taken = sum(flow.keep_alive_bytes for end in "ab" for flow in flows.get((name, link[end]), []))
+            if rate > capacity:
+                yield f"link {name} from {at} has a rate of {rate}, and holds {capacity}"
+            elif (8 * (rate / self._slot_us + taken / 10_000) > 0.95000001 * link["mbps"]
+                  and not any(self._cabling.hosts(link[end]) for end in "ab")):
+                yield f"link {name} from {at} leaves no room for keep-alives"
+
+    def _time_faults(self, levels):
+        for pacer, ports, queue, queue_us, _ in self._segments:
+            stays = [levels[port, queue] for port in ports]
+            if not isinstance(queue_us, list):
+                if sum(stays) > queue_us:
+                    yield f"{pacer[0]} allows {queue_us} us from {pacer[1]}, and its queues can take {sum(stays)}"
+                continue
+            for (link, at), stay_us, allowed_us in zip(ports, stays, queue_us):
+                if stay_us > allowed_us:
+                    yield f"link {link} from {at} can hold a frame for {stay_us} us"
+
+    def _memory_faults(self, worst):
+        memory = Counter()
+        for (link, at), queues in worst.items():
+            node, held = self._cabling.nodes[at], max(ahead for ahead, _ in queues.values()) + self._frame
+            memory[at] += held
+            if held > node.get("port_buffer_bytes", inf):
+                yield f"link {link} from {at} can queue {held:.0f} bytes"
+        for at, held in memory.items():
+            if held > self._cabling.nodes[at].get("buffer_bytes", inf):
+                yield f"switch {at} can queue {held:.0f} bytes"
+
+    def _queue_faults(self, backlog, levels):
+        worst, stale = {}, set(self._passing)
+        while stale:
+            for port in [port for port in self._passing if port in stale]:
+                stale.remove(port)
+                worst[port] = self._worst(port, levels, backlog)
+                for queue, (_, stay_us) in worst[port].items():
+                    if stay_us > levels[port, queue]:
+                        levels[port, queue] = stay_us
+                        stale.update(later for segment, place in self._passing[port]
+                                     for later in segment.ports[place + 1:])
+            if faults := [*self._time_faults(levels), *self._memory_faults(worst)]:
+                return list(dict.fromkeys(faults))
+        return []
 
     def faults(self):
-        links = defaultdict(list)
-        for link, at in self._flows:
-            links[at].append(link)
-        for at in links:
-            if any(self._faults_at(at, links[at], self._backlog)):  # that is much quicker, and mostly enough
-                yield from self._faults_at(at, links[at], self._backlog_of_frames)
+        if faults := list(self._rate_faults()):
+            return faults  # a queue that is filled faster than it is served has no level
+        # Even flows are much quicker to work out, and mostly enough.
+        return self._queue_faults(self._backlog, Counter()) and self._queue_faults(self._backlog_of_frames, Counter())
 
-    def _faults_at(self, at, links, backlog):
-        memory, node = 0, self._cabling.nodes[at]
-        for link in links:
-            flows, capacity = self._flows[link, at], self._limits[link, at]
-            if (rate := sum(flow.rate for flow in flows.values())) > capacity:
-                yield f"link {link} from {at} has a rate of {rate}, and holds {capacity}"
-                continue
-            if self._lacks_room_for_keep_alives(link, rate):
-                yield f"link {link} from {at} leaves no room for keep-alives"
-            ahead = backlog((link, at)) + self._cabling.links[link].get("other_bytes", self._frame)
-            if ahead * self._slot_us > capacity * min(flow.queue_us for flow in flows.values()):
-                yield f"link {link} from {at} can hold a frame for {float(ahead * self._slot_us / capacity):.1f} us"
-            if node.get("passive"):
-                memory += ahead + self._frame
-                if ahead + self._frame > node.get("port_buffer_bytes", inf):
-                    yield f"link {link} from {at} can queue {float(ahead + self._frame):.0f} bytes"
-        if memory > node.get("buffer_bytes", inf):
-            yield f"switch {at} can queue {float(memory):.0f} bytes"
+    def least_allowances(self):
+        """The least total that each segment could state, in the order of their entering. There must be no fault."""
+        self._queue_faults(self._backlog_of_frames, levels := Counter())
+        return [sum(levels[port, segment.queue] for port in segment.ports) for segment in self._segments]
 
 
 def _carried(plant, cabling, hop, size, period_us, instances):

@@ -69,6 +69,10 @@ class Walk:
         turns_back = len({sender, receiver, *between}) < len(between) + 2
         if turns_back or not trees or hop.get("tree", min(trees)) != min(trees):
             raise Stuck(f"has a segment from {sender} that is not one of the switches' ways")
+        queue = hop.get("class", "large")
+        marked = [self.nodes[end].get("class", "large") for end in (sender, receiver) if hosts(end)]
+        if queue not in self.cabling.classes or any(own != queue for own in marked):
+            raise Stuck(f"has a segment from {sender} in a class that its packets will not be in")
         (first, count, _), = hop["runs"]
         need, arrival_us = self._paced(spec, hop, message)
         if max(first, ceil(taken[0].time_us / self.slot_us)) + need > first + count:
@@ -78,7 +82,8 @@ class Walk:
     def _paced(self, spec, hop, message):
         """The slots from a segment's first frame to its last, and the time by which its message has arrived."""
         (first, count, rate), = hop["runs"]
-        travel_us = sum(hop["queue_us"]) + sum(map(self.cabling.crossing_us, hop["links"])) + self.clock_error_us
+        queues_us = sum(hop["queue_us"]) if isinstance(hop["queue_us"], list) else hop["queue_us"]
+        travel_us = queues_us + sum(map(self.cabling.crossing_us, hop["links"])) + self.clock_error_us
         return (-(-self.cabling.frames(spec, hop, message)[0] * self.cabling.full_frame // rate),
                 (first + count) * self.slot_us + ceil(travel_us))
 
