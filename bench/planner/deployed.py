@@ -60,8 +60,9 @@ def with_nodes(form: Form, change: Callable[[Json], Json]) -> Form:
 def both_forms(family: str, seed: int, folder: Path) -> tuple[Form, Form]:
     """With agent switches, and deployed."""
     if family in GENERATED:
-        for name, more in ("agents", []), ("deployed", ["--hosted"]):
-            run(BIN, "generate", folder / name, *GENERATED[family], *more, "--attached", "--seconds", 0, "--seed", seed)
+        options = [*GENERATED[family], "--attached", "--seconds", "0", "--seed", str(seed)]
+        run(BIN, "generate", folder / "agents", *options)
+        run(BIN, "generate", folder / "deployed", "--hosted", *options)
         return load(folder / "agents"), load(folder / "deployed")
     plants.FAMILIES[family](seed, 1).save(folder / "agents")
     plant, chains = load(folder / "agents")
@@ -111,8 +112,8 @@ def in_one_class(form: Form) -> Form:
 
 VARIANTS: dict[str, Callable[[Form], Form]] = {
     "shuffled": shuffled,
-    "tight-first": lambda form: in_order(form, lambda chain: chain["deadline_us"]),
-    "loose-first": lambda form: in_order(form, lambda chain: -chain["deadline_us"]),
+    "tight-first": lambda form: in_order(form, lambda chain: int(chain["deadline_us"])),
+    "loose-first": lambda form: in_order(form, lambda chain: -int(chain["deadline_us"])),
     "more-memory": with_twice_the_memory,
     "one-tree": in_one_tree,
     "one-class": in_one_class}

@@ -20,7 +20,8 @@ def ring(switches, ends, **cable):
     """Each end is given by the number of its switch. Trunk rN leads from sN to the next."""
     return {"cycle_us": PERIOD_US, "slot_us": SLOT_US, "small_dscp": 48, "small_pcp": 6,
             "jitter": {"port": {"table": [[0, 0.5], [20, 0]]}},
-            "nodes": [{"id": f"s{n}", "kind": "switch", "passive": True, "buffer_bytes": 10**8} for n in range(switches)]
+            "nodes": [{"id": f"s{n}", "kind": "switch", "passive": True, "buffer_bytes": 10**8}
+                      for n in range(switches)]
             + [{"id": f"e{index}", "kind": "device"} for index in range(len(ends))],
             "links": [{"id": f"r{n}", "a": f"s{n}", "b": f"s{(n + 1) % switches}", "mbps": 1000, **cable}
                       for n in range(switches)]
