@@ -13,12 +13,13 @@ sys.path.insert(0, str(Path(__file__).parents[2] / "sdk"))
 import hollowmere  # noqa: E402
 
 FRAME_BYTES = 150_000
+LOOP_BYTES = 200  # of the chain that is named "loop"
 
 
-def frame(instance):
+def frame(instance, most=FRAME_BYTES):
     """Its length varies too."""
     chance = random.Random(instance)
-    return chance.randbytes(chance.randrange(FRAME_BYTES // 2, FRAME_BYTES + 1))
+    return chance.randbytes(chance.randrange(most // 2, most + 1))
 
 
 def worked(data):
@@ -26,14 +27,15 @@ def worked(data):
 
 
 def main(directory, role, node, name):
+    most = LOOP_BYTES if name == "loop" else FRAME_BYTES
     for item in getattr(hollowmere, role)(node, name, directory):
         if role == "sink":
-            intact = item.cause is not None or bytes(item.payload) == worked(frame(item.instance))
+            intact = item.cause is not None or bytes(item.payload) == worked(frame(item.instance, most))
             print(json.dumps({"instance": item.instance, "cause": item.cause, "intact": intact, "skipped": item.skipped,
                               "late_us": hollowmere.now_us() - item.deadline_us, "deadline_us": item.deadline_us}),
                   flush=True)
         else:
-            item.send(frame(item.instance) if role == "source" else worked(item.input))
+            item.send(frame(item.instance, most) if role == "source" else worked(item.input))
 
 
 if __name__ == "__main__":

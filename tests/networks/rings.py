@@ -32,6 +32,9 @@ def ring(switches, ends, mbps=100, **fields):
     return {"name": "ring", "cycle_us": 100_000, "slot_us": 500, "nodes": nodes, "links": links, **fields}
 
 
+SMALL_CLASS = {"small_dscp": 48, "small_pcp": 6}
+
+
 def edge(number, **fields):
     return {"id": f"edge-{number}", "kind": "edge", "lanes": 2, **fields}
 
@@ -40,6 +43,13 @@ def three_servers():
     """Each switch has a server. The first also has two cameras without agents."""
     cameras = [({"id": f"cam-{n}", "kind": "device", "host": ["edge-1", "edge-2"]}, 1) for n in (1, 2)]
     return ring(3, [(edge(n), n) for n in (1, 2, 3)] + cameras)
+
+
+def two_classes():
+    """The same, but the second camera is a sensor in the small class."""
+    plant = three_servers() | SMALL_CLASS
+    plant["nodes"][-1]["class"] = "small"
+    return plant
 
 
 class BedTest(harness.TestCase):

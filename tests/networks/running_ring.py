@@ -46,6 +46,21 @@ class RunningRing(Cluster):
         self.await_results(SERVERS)
         return self
 
+    def run_loop(self, period_us, deadline_us):
+        """Adds a control loop of small messages, on the same ways as chain a."""
+        self.program("edge-1", "stage", "control")
+        self.program("cam-a", "source", "loop")
+        with open(self.folder / "loop.jsonl", "w") as log:
+            self.program("plc-a", "sink", "loop", stdout=log)
+        harness.wait_for(lambda: sum(each["processes"] for each in self.get("/v1/cluster")["programs"]) == 13,
+                         "the loop's programs to attach")
+        self.cli("apply", "-f", "-", given=json.dumps(
+            {"id": "loop", "source": "cam-a", "sink": "plc-a", "attached": True, "period_us": period_us,
+             "deadline_us": deadline_us, "bytes": checked_program.LOOP_BYTES,
+             "stages": [{"program": "control", "on": ["edge-1"], "wcet_us": period_us // 10,
+                         "out_bytes": checked_program.LOOP_BYTES // 2}]}))
+        self.await_results(["loop"])
+
     def program(self, node, role, name, **options):
         self.start(node, sys.executable, "-B", checked_program.__file__, self.folder / node, role, node, name,
                    **options)

@@ -3,7 +3,7 @@ import json
 import socket
 import subprocess
 
-from rings import QUEUE_BYTES, BedTest, harness, three_servers
+from rings import QUEUE_BYTES, BedTest, harness, three_servers, two_classes
 
 
 class CheckNetwork(BedTest):
@@ -115,6 +115,34 @@ class CheckNetwork(BedTest):
         self.assert_faults(report, ("priority", {"sw-2", "r2"}), ("priority", {"sw-3", "r2"}))
         self.assertIn("reserved packets no strict priority over keep-alives", report["faults"][0]["message"])
         self.assertIn("keep-alives no strict priority over ordinary", report["faults"][1]["message"])
+
+    def test_a_lost_small_mark_and_a_device_in_the_wrong_class_are_named(self):
+        bed = self.build(two_classes())
+        self.assertEqual(self.check(bed), {"ways": 16, "ports": [], "faults": [], "unchecked": []})
+        for node, link, rule in [("sw-2", "r1", "ip dscp 48 ip dscp set 0"),
+                                 ("sw-1", "to-cam-1", "ip protocol tcp ip dscp set 48 accept"),
+                                 ("sw-1", "to-cam-2", "ip protocol tcp ip dscp set 46 accept")]:
+            with self.subTest(link=link):
+                bed.build()
+                bed.shell(node, f"nft insert rule bridge hollowmere marks iifname {link} {rule}")
+                self.assert_faults(self.check(bed), ("mark", {node, link}))
+        bed.build()
+        bed.shell("sw-1", "nft insert rule bridge hollowmere marks iifname to-cam-2 ip protocol tcp drop")
+        report = self.check(bed)
+        self.assert_faults(report)
+        self.assertEqual([doubt["parts"] for doubt in report["unchecked"]], [["sw-1", "to-cam-2"]])
+
+    def test_a_small_class_without_its_own_queue_or_with_too_small_a_one_is_named(self):
+        bed = self.build(two_classes())
+        self.assert_faults(self.flood(bed, "r2"))
+        bed.shell("sw-2", "tc filter delete dev r2 parent 2:\n" + "\n".join(
+            f"tc filter add dev r2 parent 2: protocol ip u32 match ip dsfield {dscp << 2:#x} 0xfc flowid 2:{to}"
+            for dscp, to in [(48, 1), (46, 1), (32, 2)]))
+        bed.shell("sw-3", f"tc qdisc replace dev r2 parent 2:5 handle 25: bfifo limit {QUEUE_BYTES // 2}")
+        report = self.flood(bed, "r2")
+        self.assert_faults(report, ("priority", {"sw-2", "r2"}), ("queue", {"sw-3", "r2"}))
+        self.assertIn("small packets no strict priority over large", report["faults"][0]["message"])
+        self.assertIn("queue for small packets", report["faults"][1]["message"])
 
     def test_too_small_a_queue_is_named(self):
         bed = self.build(three_servers())

@@ -7,7 +7,7 @@ import socket
 import sys
 from pathlib import Path
 
-from rings import BedTest, edge, harness, linux_burst, ring, three_servers
+from rings import BedTest, edge, harness, linux_burst, ring, three_servers, two_classes
 
 sys.path.append(str(Path(__file__).parents[1] / "known"))
 
@@ -182,6 +182,16 @@ class SetUpNetworks(BedTest):
             self.send(bed, "edge-1", bed.address("edge-1"), "edge-2", bed.address("edge-2"), dscp << 2)
             self.assertEqual(bed.queues()["sw-2", "to-edge-2"]["packets"], reserved, dscp)
 
+    def test_each_class_has_its_queue_and_each_device_its_mark_which_no_stranger_can_use(self):
+        small = 48 << 2
+        for pin in ("macs", "routes"):
+            bed = self.build(two_classes(), pin=pin)
+            for sender, receiver, sent, tos in [("cam-1", "edge-2", small, MARK), ("edge-2", "cam-1", small, MARK),
+                                                ("cam-2", "edge-2", MARK, small), ("edge-2", "cam-2", 0, small),
+                                                ("edge-1", "edge-2", small, small), ("cam-2", "edge-3", small, 0)]:
+                self.assertEqual(self.send(bed, sender, bed.address(sender), receiver, bed.address(receiver), sent), tos)
+            self.assertEqual([bed.queues(kind)["sw-2", "to-edge-2"]["packets"] for kind in ("small", "reserved")], [2, 1])
+
     def broadcast(self, bed, ether_type_and_body):
         """From a foreign machine. The packet that follows shows that it has passed."""
         with bed.inside("pc@sw-1"), socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as caller:
@@ -256,6 +266,15 @@ class Export(harness.TestCase):
         self.assertRegex(table, r"to-edge-1 +edge-1 +100 +128000 +700,701,702 +passes +trust")
         self.assertRegex(table, r"eth1 +to-edge-2 +sw-2 +701 +198.18.1.12/24 +02:48:c6:12:01:0c")
         self.assertRegex(table, r"02:48:c6:12:01:0c +701 +to-edge-2 +edge-2")
+
+    def test_the_table_has_four_queues_and_the_class_of_each_device(self):
+        table = self.export(two_classes())
+        self.assertRegex(table, r"four queues.*\n.*1. small packets \(DSCP 48, PCP 6\)\n.*2. large packets \(DSCP 46")
+        self.assertRegex(table, r"to-cam-1 .* set large, for 198.18.0.11.*\n.*to-cam-2 .* set small, for 198.18.0.11")
+        self.assertIn("It marks as small what it sends by eth1 to 198.18.0.15.", table)
+        script = self.export(two_classes(), "--linux", "--node", "edge-1")
+        self.assertIn("map { 48 : 0:a, 46 : 0:9, 32 : 0:8 }", script)
+        self.assertIn("egress-qos-map 10:6 9:5 8:4", script)
 
     def test_the_order_of_the_plants_lists_changes_no_setting(self):
         plant = three_servers()

@@ -10,6 +10,7 @@
 #include "cli/terminal.h"
 #include "commissioning/linux_commands.h"
 #include "model/keep_alives.h"
+#include "model/passive.h"
 #include "model/trees.h"
 
 namespace hollowmere::cli {
@@ -42,12 +43,6 @@ Method method_of(const Arguments& arguments, const Plant& plant) {
   return method;
 }
 
-std::vector<std::string> marked_destinations(const PortSetup& port) {
-  std::vector<std::string> texts;
-  std::ranges::transform(port.marked_destinations, std::back_inserter(texts), ip_text);
-  return texts;
-}
-
 std::string with_prefix(const TreeAddress& address) {
   return fmt::format("{}/{}", ip_text(address.ip), address.prefix_bits);
 }
@@ -61,19 +56,22 @@ class Printer {
     for (const NodeSetup& setup : setups) {
       json::object node{{"id", id_of(setup.node)}, {"role", role_of(setup.node)}};
       if (plant_.is_passive(setup.node)) node["buffer_bytes"] = plant_.nodes()[setup.node].buffer_bytes;
+      if (plant_.is_hosted(setup.node)) node["class"] = name_of(class_of(plant_.nodes()[setup.node]));
       json::array& ports = node["ports"].emplace_array();
       for (const PortSetup& port : setup.ports) ports.push_back(json_of(setup.node, port));
       nodes.push_back(std::move(node));
     }
     const PacketFormat& packets = plant_.layout().packets;
-    print_json({{"pin", kPinnings.at(static_cast<std::size_t>(method_.pinning))},
-                {"dscp", packets.dscp},
-                {"pcp", packets.pcp},
-                {"keep_alive_dscp", keep_alive_dscp(packets)},
-                {"keep_alive_pcp", keep_alive_pcp(packets)},
-                {"mtu", packets.mtu},
-                {"trees", plant_.trees().count()},
-                {"nodes", std::move(nodes)}});
+    json::object all{{"pin", kPinnings.at(static_cast<std::size_t>(method_.pinning))},
+                     {"dscp", packets.dscp},
+                     {"pcp", packets.pcp},
+                     {"keep_alive_dscp", keep_alive_dscp(packets)},
+                     {"keep_alive_pcp", keep_alive_pcp(packets)},
+                     {"mtu", packets.mtu},
+                     {"trees", plant_.trees().count()}};
+    if (packets.has_small_class()) all.insert({{"small_dscp", packets.small_dscp}, {"small_pcp", packets.small_pcp}});
+    all["nodes"] = std::move(nodes);
+    print_json(all);
   }
 
   void print_tables(const std::vector<NodeSetup>& setups) const {
@@ -81,15 +79,21 @@ class Printer {
     const auto mark = [&](std::int32_t dscp, std::int32_t pcp) {
       return fmt::format("DSCP {}{}", dscp, has_vlans() ? fmt::format(", PCP {}", pcp) : "");
     };
-    print_line("On each port below, serve three queues by strict priority:");
-    say("  1. reserved packets ({})", mark(packets.dscp, packets.pcp));
-    say("  2. keep-alives ({})", mark(keep_alive_dscp(packets), keep_alive_pcp(packets)));
-    print_line("  3. other traffic");
+    say("On each port below, serve {} queues by strict priority:", packets.has_small_class() ? "four" : "three");
+    int rank = 0;
+    for (const QueueClass queue : commissioning::classes_of(packets))
+      say("  {}. {} ({})", ++rank, commissioning::packets_text(packets, queue),
+          mark(packets.dscp_of(queue), packets.pcp_of(queue)));
+    say("  {}. keep-alives ({})", rank + 1, mark(keep_alive_dscp(packets), keep_alive_pcp(packets)));
+    say("  {}. other traffic", rank + 2);
+    if (packets.has_small_class())
+      print_line(
+          "The first two are the reserved packets. They may share the QUEUE BYTES. If they cannot, each needs that "
+          "many.");
     say("Allow an MTU of {} there, and turn off pause frames and energy saving.", packets.mtu);
-    print_line(
-        "Where a port is to set the mark, ICMP and TCP port 7 get that of the keep-alives, and all else the reserved "
-        "one.");
-    print_line("On every other port, clear those two marks from what comes in.");
+    say("Where a port is to set the mark, ICMP and TCP port 7 get that of the keep-alives, and all else the {} one.",
+        packets.has_small_class() ? "named" : "reserved");
+    say("On every other port, clear those {} marks from what comes in.", packets.has_small_class() ? "three" : "two");
     for (const NodeSetup& setup : setups) {
       print_line("");
       plant_.is_passive(setup.node) ? print_switch(setup) : print_cards(setup);
@@ -98,6 +102,11 @@ class Printer {
 
  private:
   [[nodiscard]] bool has_vlans() const { return method_.pinning == Pinning::vlans; }
+  [[nodiscard]] bool has_two_classes() const { return plant_.layout().packets.has_small_class(); }
+  // Nothing in a plant with one class.
+  [[nodiscard]] std::string class_text(std::string_view before, QueueClass queue) const {
+    return has_two_classes() ? fmt::format("{}{}", before, name_of(queue)) : "";
+  }
   [[nodiscard]] const std::string& id_of(NodeIndex node) const { return plant_.nodes()[node].id; }
   [[nodiscard]] const char* role_of(NodeIndex node) const {
     if (plant_.is_passive(node)) return "switch";
@@ -137,7 +146,8 @@ class Printer {
       out["ordinary_traffic"] = port.carries_ordinary_traffic || method_.pinning == Pinning::routes;
     }
     out["queue_bytes"] = port.queue_bytes;
-    out["marks_packets_to"] = json::value_from(marked_destinations(port));
+    out["marks_packets_to"] = json::value_from(port.marked_as(QueueClass::large));
+    if (has_two_classes()) out["marks_small_packets_to"] = json::value_from(port.marked_as(QueueClass::small));
     out["entries"] = json_of(port.entries);
     if (port.subnets.empty()) return out;
     std::ranges::transform(port.subnets, std::back_inserter(out["subnets"].emplace_array()),
@@ -163,11 +173,13 @@ class Printer {
     for (const PortSetup& port : setup.ports) {
       const Link& link = plant_.links()[port.link];
       const bool is_to_device = plant_.is_hosted(port.to);
+      const QueueClass queue = class_of(plant_.nodes()[port.to]);
       ports.add(
           {port.name, link.id, id_of(port.to), fmt::to_string(link.mbps), fmt::to_string(port.queue_bytes),
            fmt::format("{}{}", fmt::join(numbers_of(port.trees), ","), has_vlans() && is_to_device ? " untagged" : ""),
            port.carries_ordinary_traffic || is_routed ? "passes" : "blocked",
-           is_to_device ? fmt::format("set, for {}", fmt::join(marked_destinations(port), ", ")) : "trust"});
+           is_to_device ? fmt::format("set{}, for {}", class_text(" ", queue), fmt::join(port.marked_as(queue), ", "))
+                        : "trust"});
       count += port.entries.size() + port.subnets.size();
       for (const TreeAddress& subnet : port.subnets)
         entries.add({with_prefix(subnet), fmt::to_string(number_of(subnet.tree)), port.name, "all others"});
@@ -195,8 +207,11 @@ class Printer {
     say("{} {} has these addresses.", is_device ? "Device" : "Host", id_of(setup.node));
     cards.print("  ");
     for (const PortSetup& card : setup.ports) {
-      if (!card.marked_destinations.empty())
-        say("  It marks what it sends by {} to {}.", card.name, fmt::join(marked_destinations(card), ", "));
+      for (const QueueClass queue : {QueueClass::small, QueueClass::large}) {
+        if (const std::vector<std::string> devices = card.marked_as(queue); !devices.empty())
+          say("  It marks{} what it sends by {} to {}.", class_text(" as ", queue), card.name,
+              fmt::join(devices, ", "));
+      }
       for (const TreeAddress& device : card.routed_ends)
         say("  {} {} at {}, by {}.", is_device ? "It reaches" : "Its programs reach", id_of(device.node),
             ip_text(device.ip), card.name);

@@ -38,7 +38,7 @@ struct Finding {
 struct PortReading {
   ResourceIndex port = 0;
   double mbps = 0;
-  std::optional<std::int64_t> queue_bytes;  // not measured at a host's own card
+  std::optional<std::int64_t> queue_bytes;  // of the smaller reserved queue; not measured at a host's own card
   std::optional<double> reserved_loss;      // the share of reserved packets that were lost beside the flood
 };
 
@@ -61,7 +61,7 @@ struct Path {
 // between two of the nodes that are in order.
 std::vector<Path> check_paths(const Plant& plant, std::span<const NodeIndex> nodes, Hosts& hosts, Report& report);
 
-// Overloads one port along some of those ways, in at most twelve rounds. It stops at the first fault.
+// Overloads one port along some of those ways, in a bounded number of rounds. It stops at the first fault.
 void check_port(const Plant& plant, ResourceIndex port, std::span<const Path> paths, Hosts& hosts, Report& report);
 
 // Call it after the ports. A link that loses packets makes each port look faulty whose flood crosses it, so it is named

@@ -9,6 +9,7 @@
 #include "commissioning/paths.h"
 #include "commissioning/setup.h"
 #include "model/keep_alives.h"
+#include "model/passive.h"
 
 namespace hollowmere::commissioning {
 namespace {
@@ -28,6 +29,8 @@ class PathCheck {
     working.insert(working.end(), small.unmarked.begin(), small.unmarked.end());
     const Outcome large = probe(a_few_for_each_port(working), packets.mtu, packets.dscp);
     const Outcome lower = probe(a_few_for_each_port(small.marked), kSmallPacketBytes, keep_alive_dscp(packets));
+    const Outcome higher = probe(a_few_for_each_port(packets.has_small_class() ? small.marked : std::vector<Path>()),
+                                 kSmallPacketBytes, packets.small_dscp);
     working.insert(working.end(), small.echoed.begin(), small.echoed.end());
     report_.ways = working.size() + small.silent.size();
     if (!lossy_.empty()) {
@@ -45,6 +48,9 @@ class PathCheck {
     };
     blame_all(small.unmarked, small.marked, "mark", "Reserved packets lose their mark");
     blame_all(lower.unmarked, lower.marked, "mark", "Keep-alives lose their mark");
+    blame_all(higher.unmarked, higher.marked, "mark", "Packets of the small class lose their mark");
+    blame_all(higher.silent, higher.marked, "mark", "Packets of the small class are lost");
+    if (packets.has_small_class()) check_classes(small.echoed);
     // An answer that is marked for one host has lost its mark further on, which the ways between hosts show.
     for (const auto& [last, is_marked] : is_device_marked_) {
       if (is_marked) continue;
@@ -151,6 +157,44 @@ class PathCheck {
         is_device_marked_[paths[i].way.last] |= counts[i].heard_with_mark > 0;
       } else {
         (counts[i].heard_with_mark > 0 ? outcome.marked : outcome.unmarked).push_back(paths[i]);
+      }
+    }
+  }
+
+  // The answer to a ping has the keep-alives' mark, so only one to a knock shows the class that a device's port sets.
+  void check_classes(const std::vector<Path>& to_devices) {
+    constexpr std::size_t kKnocksInARound = 100;
+    constexpr int kAttempts = 3;
+    std::map<ResourceIndex, Count> answers;  // by the link that leads to the device
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+      std::vector<const Path*> open;
+      for (const Path& path : to_devices) {
+        if (answers[path.way.last].heard_with_mark == 0) open.push_back(&path);
+      }
+      for (std::span rest = open; !rest.empty(); rest = rest.subspan(std::min(rest.size(), kKnocksInARound))) {
+        std::vector<Hosts::Sending> sendings;
+        for (const Path* path : rest.first(std::min(rest.size(), kKnocksInARound))) {
+          const QueueClass queue = class_of(plant_.nodes()[plant_.to(path->way.last)]);
+          sendings.push_back({plant_.from(path->way.first),
+                              {0, Flow::Kind::knock, plant_.layout().packets.dscp_of(queue), path->from, path->to,
+                               kSmallPacketBytes, 1}});
+        }
+        for (std::size_t i = 0; const Count& count : hosts_.play(sendings, kLongestRound)) {
+          Count& sum = answers[rest[i++]->way.last];
+          sum.heard += count.heard;
+          sum.heard_with_mark += count.heard_with_mark;
+        }
+      }
+    }
+    for (const auto& [last, sum] : answers) {
+      const std::string& cable = plant_.part_id(part_of(last));
+      if (sum.heard == 0) {
+        report_.unchecked.push_back(
+            {"mark",
+             {id_of(plant_.from(last)), cable},
+             fmt::format("The class of {}: it does not answer at TCP port {}.", id_of(plant_.to(last)), kKnockPort)});
+      } else if (sum.heard_with_mark == 0) {
+        is_device_marked_[last] = false;
       }
     }
   }

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "commissioning/check.h"
 #include "commissioning/lossy_links.h"
 #include "commissioning/paths.h"
+#include "commissioning/setup.h"
 #include "model/keep_alives.h"
 #include "model/passive.h"
 
@@ -86,7 +88,9 @@ class PortCheck {
                                   : "cannot be overloaded by these hosts without overloading another port too";
       return report_.unchecked.push_back(finding("priority", why));
     }
-    if (!plant_.is_passive(plant_.from(port_)) || holds([&] { return fill_queue(); })) check_priorities();
+    const auto is_roomy = [&](QueueClass queue) { return holds([&] { return fill_queue(queue); }); };
+    if (!plant_.is_passive(plant_.from(port_)) || std::ranges::all_of(classes_of(plant_.layout().packets), is_roomy))
+      check_priorities();
     report_.ports.push_back(reading_);
   }
 
@@ -105,13 +109,15 @@ class PortCheck {
   // The reserved packets take most of what can be booked, so that weights cannot pass for strict priority.
   void check_priorities() {
     const PacketFormat& packets = plant_.layout().packets;
-    const TrafficClass reserved{"reserved packets", packets.dscp,
-                                0.85 * plant_.links()[index_of_resource(port_)].reservable};
+    const double share = 0.85 * plant_.links()[index_of_resource(port_)].reservable;
+    const TrafficClass reserved{packets_text(packets, QueueClass::large), packets.dscp, share};
     const TrafficClass keep_alives{"keep-alives", keep_alive_dscp(packets), 0.2};
     const TrafficClass ordinary{"ordinary traffic", 0, 0};
     for (const auto& pair : {std::pair(reserved, ordinary), {keep_alives, ordinary}, {reserved, keep_alives}}) {
       if (!holds([&] { return flood_beside(pair.first, pair.second); })) return;
     }
+    const TrafficClass small{packets_text(packets, QueueClass::small), packets.small_dscp, share};
+    if (packets.has_small_class()) holds([&] { return flood_beside(small, reserved); });
   }
 
   [[nodiscard]] Finding finding(const char* kind, std::string_view predicate) const {
@@ -172,12 +178,12 @@ class PortCheck {
             finding("speed", fmt::format("seems to pass {:.0f} Mbit/s, not {}. {}", reading_.mbps, speed(), cause))};
   }
 
-  // With reserved packets alone. How long those wait that find the queue full tells its size.
-  Verdict fill_queue() {
+  // With packets of one reserved class alone. How long those wait that find the queue full tells its size.
+  Verdict fill_queue(QueueClass queue) {
     const std::int64_t declared = port_buffer_bytes(plant_.nodes()[plant_.from(port_)]);
     const Micros duration = time_to_overfill(declared);
     std::vector<Hosts::Sending> sendings;
-    add_flows(sendings, Flow::Kind::even, plant_.layout().packets.dscp, flood_mbps());
+    add_flows(sendings, Flow::Kind::even, plant_.layout().packets.dscp_of(queue), flood_mbps());
     const Total total(hosts_.play(sendings, kCalmStart + duration));
     if (Verdict verdict = judge_speed(total); verdict.kind != Verdict::sound) return verdict;
 
@@ -192,11 +198,13 @@ class PortCheck {
 
     // The packet that waited took room too, and so did the one that was leaving.
     const auto held = static_cast<std::int64_t>((total.queued_us * mbps + 2 * frame_bits()) / 8);
-    reading_.queue_bytes = held;
+    held_[queue] = held;
+    reading_.queue_bytes = std::ranges::min(std::views::values(held_));
     if (held >= declared - declared / 10) return {};
     const std::string sizes = fmt::format("about {} of the {} bytes that the plant declares", held, declared);
     if (total.loss() < 0.01) return {Verdict::unclear, finding("queue", "could be filled only to " + sizes)};
-    return {Verdict::faulty, finding("queue", "has too small a queue for reserved packets: it holds " + sizes)};
+    return {Verdict::faulty, finding("queue", fmt::format("has too small a queue for {}: it holds {}",
+                                                          packets_text(plant_.layout().packets, queue), sizes))};
   }
 
   Verdict flood_beside(const TrafficClass& higher, const TrafficClass& lower) {
@@ -237,6 +245,7 @@ class PortCheck {
   Hosts& hosts_;
   Report& report_;
   PortReading reading_;
+  std::map<QueueClass, std::int64_t> held_;  // by the last round that filled each queue
   std::vector<const Path*> flows_;
 };
 

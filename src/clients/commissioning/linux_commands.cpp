@@ -19,10 +19,26 @@ namespace {
 constexpr std::string_view kRouterMac = "02:48:00:00:00:00";
 constexpr std::string_view kNextHop = "169.254.0.1";
 // Above those that a program without privileges can give its packets.
-constexpr int kReservedPriority = 9;
 constexpr int kKeepAlivePriority = 8;
 constexpr int kFirstRoutingTable = 7400;
 constexpr std::string_view kNoTrains = "gso_max_segs 1 gro_max_size 0";
+
+// A class of marked packets, and how Linux is to know it.
+struct Marked {
+  std::int32_t dscp = 0;
+  std::int32_t pcp = 0;
+  int priority = 0;  // from which a VLAN's interface takes the PCP
+  int queue = 0;     // the minor number of its class in a port's discipline
+};
+
+// In the order in which a port serves them. ARP has queue 4 and other traffic queue 3.
+std::vector<Marked> marked_classes(const PacketFormat& packets) {
+  std::vector<Marked> classes{{packets.dscp, packets.pcp, kKeepAlivePriority + 1, 1},
+                              {keep_alive_dscp(packets), keep_alive_pcp(packets), kKeepAlivePriority, 2}};
+  if (packets.has_small_class())
+    classes.insert(classes.begin(), {packets.small_dscp, packets.small_pcp, kKeepAlivePriority + 2, 5});
+  return classes;
+}
 
 // Names go into the script unquoted, so this also keeps a plant's file from running commands.
 bool is_interface_name(std::string_view name) {
@@ -106,23 +122,23 @@ class Script {
     add("sort_packets() {{");
     add(R"(  tc filter delete dev "$1" parent 2: prio "$2" 2>/dev/null || true)");
     const std::string_view filter = R"(  tc filter add dev "$1" parent 2: protocol all prio "$2" u32 match u16)";
-    for (int queue = 0;
-         const std::int32_t dscp : {std::int32_t{packets_.dscp}, std::int32_t{keep_alive_dscp(packets_)}})
-      add("{} 0x0800 0xffff at -2 match u32 0x{:08x} 0xf0fc0000 flowid 2:{}", filter, 0x4000'0000 | dscp << 18,
-          ++queue);
+    for (const Marked& one : marked_classes(packets_))
+      add("{} 0x0800 0xffff at -2 match u32 0x{:08x} 0xf0fc0000 flowid 2:{}", filter, 0x4000'0000 | one.dscp << 18,
+          one.queue);
     add("{} 0x0806 0xffff at -2 flowid 2:4", filter);
     add("}}");
     add("");
     add("# Usage: queues PORT KBIT/S BURST_BYTES RESERVED_BYTES ORDINARY_BYTES");
     add("# Reserved packets go first, then keep-alives, then ARP, then the rest. The limit on the rate keeps packets");
     add("# waiting here, and not in the card, which knows no priority. Sizes count 42 bytes of framing.");
+    if (packets_.has_small_class()) add("# Of the reserved packets, the small class goes first.");
     add("queues() {{");
     add("  # That limit would count one set of headers for a whole train of packets, so none is made or merged.");
     add(R"(  ip link set dev "$1" {})", kNoTrains);
     add(R"(  tc qdisc replace dev "$1" root handle 1: stab overhead 28 tbf rate "$2kbit" burst "$3" limit "$5")");
     add(R"(  tc qdisc show dev "$1" | grep -q 'htb 2:' || tc qdisc add dev "$1" parent 1:1 handle 2: htb default 3)");
     add("  rank=0");
-    add(R"(  for class in 1:"$4" 2:16000 4:16000 3:"$5"; do)");
+    add(R"(  for class in {}1:"$4" 2:16000 4:16000 3:"$5"; do)", packets_.has_small_class() ? R"(5:"$4" )" : "");
     add("    n=${{class%:*}} rank=$((rank + 1))");
     add(R"(    tc class replace dev "$1" parent 2: classid "2:$n" htb rate 400gbit burst 8m cburst 8m quantum 9042 prio "$rank")");
     add(R"(    tc qdisc replace dev "$1" parent "2:$n" handle "2$n:" bfifo limit "${{class#*:}}")");
@@ -204,14 +220,17 @@ class Script {
       if (!plant_.is_hosted(port.to)) {
         rules.push_back(from + " accept");
       } else if (!port.marked_destinations.empty()) {
-        const std::string to_hosts = fmt::format("{} ip daddr {}", from, nft_set(port.marked_destinations, ip_text));
+        const QueueClass queue = class_of(plant_.nodes()[port.to]);
+        const std::string to_hosts =
+            fmt::format("{} ip daddr {}", from, nft_set(port.marked_as(queue), std::identity()));
         // Its answers to its hosts' pings and knocks are not booked.
         for (const char* answer : {"ip protocol icmp", "tcp sport 7"})
           rules.push_back(fmt::format("{} {} ip dscp set {} accept", to_hosts, answer, keep_alive_dscp(packets_)));
-        rules.push_back(fmt::format("{} ip dscp set {} accept", to_hosts, packets_.dscp));
+        rules.push_back(fmt::format("{} ip dscp set {} accept", to_hosts, packets_.dscp_of(queue)));
       }
     }
-    rules.push_back(fmt::format("ip dscp {{ {}, {} }} ip dscp set 0", packets_.dscp, keep_alive_dscp(packets_)));
+    const auto dscp_text = [](const Marked& one) { return std::to_string(one.dscp); };
+    rules.push_back(fmt::format("ip dscp {} ip dscp set 0", nft_set(marked_classes(packets_), dscp_text)));
     add("# Trust the marks of switches and agents, mark for hosted devices, and clear the marks on all other ports.");
     add_rules(method_.pinning == Pinning::routes ? "ip" : "bridge", "prerouting priority -150", rules);
   }
@@ -309,16 +328,19 @@ class Script {
       std::ranges::transform(card.addresses, std::back_inserter(own), &TreeAddress::ip);
     std::vector<std::string> rules;
     for (const PortSetup& card : setup_.ports) {
-      if (card.marked_destinations.empty()) continue;
-      const std::string to_devices =
-          fmt::format("ip saddr {} ip daddr {}", nft_set(own, ip_text), nft_set(card.marked_destinations, ip_text));
-      // Its pings and its knocks at the echo port are not booked.
-      rules.push_back(fmt::format("{} ip protocol != icmp ip dscp set {}", to_devices, packets_.dscp));
-      rules.push_back(fmt::format("{} tcp dport 7 ip dscp set {}", to_devices, keep_alive_dscp(packets_)));
+      for (const QueueClass queue : classes_of(packets_)) {
+        const std::vector<std::string> devices = card.marked_as(queue);
+        if (devices.empty()) continue;
+        const std::string to_devices =
+            fmt::format("ip saddr {} ip daddr {}", nft_set(own, ip_text), nft_set(devices, std::identity()));
+        // Its pings and its knocks at the echo port are not booked.
+        rules.push_back(fmt::format("{} ip protocol != icmp ip dscp set {}", to_devices, packets_.dscp_of(queue)));
+        rules.push_back(fmt::format("{} tcp dport 7 ip dscp set {}", to_devices, keep_alive_dscp(packets_)));
+      }
     }
-    if (method_.pinning == Pinning::vlans) {  // a VLAN's interface takes the PCP from a packet's priority
-      rules.push_back(fmt::format("meta priority set ip dscp map {{ {} : 0:{}, {} : 0:{} }}", packets_.dscp,
-                                  kReservedPriority, keep_alive_dscp(packets_), kKeepAlivePriority));
+    if (method_.pinning == Pinning::vlans) {
+      const auto entry = [](const Marked& one) { return fmt::format("{} : 0:{:x}", one.dscp, one.priority); };
+      rules.push_back("meta priority set ip dscp map " + nft_set(marked_classes(packets_), entry));
     }
     add("");
     add("# The agent marks its own packets. This marks what programs send to the devices that this node hosts.");
@@ -345,8 +367,9 @@ class Script {
         method_.pinning == Pinning::vlans ? fmt::format("vlan id {}", method_.vlan_of(own.tree)) : "macvlan");
     add("ip link set dev {} mtu {} {} up", name, packets_.mtu, kNoTrains);
     if (method_.pinning == Pinning::vlans) {
-      add("ip link set dev {} type vlan egress-qos-map {}:{} {}:{}", name, kReservedPriority, packets_.pcp,
-          kKeepAlivePriority, keep_alive_pcp(packets_));
+      std::string map;
+      for (const Marked& one : marked_classes(packets_)) map += fmt::format(" {}:{}", one.priority, one.pcp);
+      add("ip link set dev {} type vlan egress-qos-map{}", name, map);
     }
     add("ip address replace {}/{} dev {}", ip_text(own.ip), own.prefix_bits, name);
     add(R"(ip route replace default dev {} table "$table")", name);

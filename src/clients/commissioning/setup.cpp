@@ -147,11 +147,13 @@ class SetupBuilder {
   void add_marks(NodeIndex node, PortSetup& port) const {
     if (!plant_.is_passive(node)) {
       for (const TreeAddress& entry : port.entries) {
-        if (plant_.is_hosted(entry.node)) port.marked_destinations.push_back(entry.ip);
+        if (plant_.is_hosted(entry.node))
+          port.marked_destinations.push_back({entry.ip, class_of(plant_.nodes()[entry.node])});
       }
     } else if (plant_.is_hosted(port.to)) {
       for (const TreeAddress& other : by_tree_[port.trees.front()]) {
-        if (is_host_of(other.node, port.to)) port.marked_destinations.push_back(other.ip);
+        if (is_host_of(other.node, port.to))
+          port.marked_destinations.push_back({other.ip, class_of(plant_.nodes()[port.to])});
       }
     }
   }
@@ -236,6 +238,24 @@ void require_usable(const Plant& plant, ResourceIndex last, const TreeAddress& a
 }
 
 }  // namespace
+
+std::vector<std::string> PortSetup::marked_as(QueueClass queue) const {
+  std::vector<std::string> texts;
+  for (const MarkedDestination& one : marked_destinations) {
+    if (one.queue == queue) texts.push_back(ip_text(one.ip));
+  }
+  return texts;
+}
+
+std::vector<QueueClass> classes_of(const PacketFormat& packets) {
+  if (packets.has_small_class()) return {QueueClass::small, QueueClass::large};
+  return {QueueClass::large};
+}
+
+const char* packets_text(const PacketFormat& packets, QueueClass queue) {
+  if (!packets.has_small_class()) return "reserved packets";
+  return queue == QueueClass::small ? "small packets" : "large packets";
+}
 
 void require_addresses(const Plant& plant) {
   const auto is_passive = [](const Node& node) { return node.passive && !node.removed; };

@@ -1,5 +1,6 @@
 #include "commissioning/traffic.h"
 
+#include <absl/functional/function_ref.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/ip_icmp.h>
@@ -18,6 +19,7 @@
 #include <random>
 #include <system_error>
 #include <thread>
+#include <tuple>
 
 #include "base/descriptor.h"
 
@@ -125,20 +127,22 @@ bool is_readable(const Descriptor& socket, std::chrono::milliseconds patience) {
   return poll(&watched, 1, static_cast<int>(patience.count())) > 0;
 }
 
-std::vector<Count> ping(const TrafficSettings& settings, const std::vector<Flow>& flows, steady_clock::time_point end) {
-  const Descriptor raw(socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, IPPROTO_ICMP));
+// Asks each flow's device once, and reads the answers of that protocol with their marks. `Header` follows the IP
+// header.
+template <class Header>
+std::vector<Count> ask_devices(int protocol, const std::vector<Flow>& flows, steady_clock::time_point end,
+                               absl::FunctionRef<void(const Descriptor& raw, const Flow&)> ask,
+                               absl::FunctionRef<bool(const Header&)> is_answer) {
+  const Descriptor raw(socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, protocol));
   if (!raw) return {};
-  // An id of 15 bits keeps the checksum's sum from carrying.
-  const auto id = static_cast<std::uint16_t>(settings.token & 0x7fff);
-  icmphdr request{.type = ICMP_ECHO, .checksum = htons(~((ICMP_ECHO << 8) + id)), .un = {.echo = {htons(id), 0}}};
   std::vector<Count> counts;
   const auto take_replies = [&] {
     struct {
       iphdr ip;
-      icmphdr icmp;
+      Header header;
     } reply{};
     while (steady_clock::now() < end && is_readable(raw, 1ms) && recv(raw.get(), &reply, sizeof reply, 0) > 0) {
-      if (reply.icmp.type != ICMP_ECHOREPLY || reply.icmp.un.echo.id != htons(id)) continue;
+      if (!is_answer(reply.header)) continue;
       for (std::size_t i = 0; i < counts.size(); ++i) {
         if (flows[i].to != ntohl(reply.ip.saddr) || flows[i].from != ntohl(reply.ip.daddr)) continue;
         counts[i].heard = 1;
@@ -148,13 +152,39 @@ std::vector<Count> ping(const TrafficSettings& settings, const std::vector<Flow>
   };
   for (const Flow& flow : flows) {
     if (steady_clock::now() >= end) break;
-    send_packet(raw, flow, 0, {&request, sizeof request});
+    ask(raw, flow);
     counts.push_back({.flow = flow.id, .sent = 1});
     take_replies();
   }
   end = std::min(end, steady_clock::now() + 300ms);
   while (steady_clock::now() < end && !std::ranges::all_of(counts, &Count::heard)) take_replies();
   return counts;
+}
+
+std::vector<Count> ping(const TrafficSettings& settings, const std::vector<Flow>& flows, steady_clock::time_point end) {
+  // An id of 15 bits keeps the checksum's sum from carrying.
+  const auto id = static_cast<std::uint16_t>(settings.token & 0x7fff);
+  icmphdr request{.type = ICMP_ECHO, .checksum = htons(~((ICMP_ECHO << 8) + id)), .un = {.echo = {htons(id), 0}}};
+  return ask_devices<icmphdr>(
+      IPPROTO_ICMP, flows, end,
+      [&](const Descriptor& raw, const Flow& flow) {
+        send_packet(raw, flow, 0, {&request, sizeof request});
+      },
+      [&](const icmphdr& reply) { return reply.type == ICMP_ECHOREPLY && reply.un.echo.id == htons(id); });
+}
+
+std::vector<Count> knock(const std::vector<Flow>& flows, steady_clock::time_point end) {
+  std::vector<Descriptor> callers;
+  const auto ask = [&](const Descriptor& /*raw*/, const Flow& flow) {
+    const Descriptor& caller = callers.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+    const sockaddr_in to = endpoint(flow.to, kKnockPort);
+    // A call that fails gets no answer, which is all that the count says.
+    if (bind_to(caller, endpoint(flow.from, 0)))
+      std::ignore = connect(caller.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  };
+  // A TCP header begins with the sender's port.
+  return ask_devices<std::uint16_t>(IPPROTO_TCP, flows, end, ask,
+                                    [](std::uint16_t port) { return port == htons(kKnockPort); });
 }
 
 }  // namespace
@@ -256,12 +286,16 @@ std::vector<Count> Traffic::send(const std::vector<Flow>& flows, Micros limit) c
   constexpr std::size_t kThreads = 4;  // one thread cannot fill a fast card
   const auto end = steady_clock::now() + std::chrono::microseconds(std::min(limit, kLongestRound));
   std::vector<Flow> pings;
+  std::vector<Flow> knocks;
   std::array<std::vector<Flow>, kThreads> shares;
-  for (std::size_t i = 0; i < flows.size(); ++i)
-    (flows[i].kind == Flow::Kind::ping ? pings : shares[i % kThreads]).push_back(flows[i]);
+  for (std::size_t i = 0; i < flows.size(); ++i) {
+    const Flow::Kind kind = flows[i].kind;
+    (kind == Flow::Kind::ping ? pings : kind == Flow::Kind::knock ? knocks : shares[i % kThreads]).push_back(flows[i]);
+  }
 
   std::vector<std::future<std::vector<Count>>> senders;
   if (!pings.empty()) senders.push_back(std::async(std::launch::async, ping, settings_, pings, end));
+  if (!knocks.empty()) senders.push_back(std::async(std::launch::async, knock, knocks, end));
   for (const std::vector<Flow>& share : shares) {
     if (!share.empty()) senders.push_back(std::async(std::launch::async, pace, settings_, share, end));
   }

@@ -17,12 +17,16 @@ inline constexpr Micros kLongestRound = 2 * kSecond;
 // The first few packets of a flow take about this long, so that they show the delay while all queues are empty.
 inline constexpr Micros kCalmStart = 21 * kMillisecond;
 
+// The discard service. Few devices have it, and a refusal will do as well.
+inline constexpr std::uint16_t kKnockPort = 9;
+
 // Packets of one size from one address to another. Addresses are IPv4, in the host's byte order.
 struct Flow {
   enum class Kind : std::uint8_t {
     even,    // evenly spaced
     random,  // at random distances, so that a full queue favours no flow
     ping,    // one ICMP echo, for a device that runs nothing of ours
+    knock,   // one request for a TCP connection to kKnockPort of such a device, with no data
   };
 
   std::uint32_t id = 0;  // never used twice in a check
@@ -69,7 +73,7 @@ class Traffic {
   explicit Traffic(const TrafficSettings& settings);
   ~Traffic();
 
-  // Returns when all is sent, or else after `limit`. Pings have no count if this process may not send any.
+  // Returns when all is sent, or else after `limit`. Pings and knocks have no count if this process may not send any.
   [[nodiscard]] std::vector<Count> send(const std::vector<Flow>& flows, Micros limit) const;
   // What has arrived since the last call. It first waits for the queues on the way to empty.
   std::vector<Count> collect();

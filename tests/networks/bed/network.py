@@ -21,7 +21,8 @@ from typing import Any, Iterator
 
 CLONE_NEWNET = 0x40000000
 MANAGEMENT, ORDINARY = "198.19.0", "198.19.1"  # from the range that is set aside for tests of networks
-QUEUES = {"reserved": "21:", "keep-alives": "22:", "ordinary": "23:"}  # the handles that the export gives them
+# The handles that the export gives them. Where a plant has a small class, "reserved" is the large one.
+QUEUES = {"small": "25:", "reserved": "21:", "keep-alives": "22:", "ordinary": "23:"}
 MOST_CORES = 12  # each is kept busy, and a virtual machine may not really have all of its own
 Plug = tuple[str, str]  # a node and one of its links
 
