@@ -63,6 +63,27 @@ def circling(seed):
     return plant, chains
 
 
+def along_a_line(seed):
+    """Hosted cameras on a row of switches all send to one host at its end, so each trunk feeds the next one whole."""
+    dice = random.Random(seed)
+    switches, cameras = dice.randint(3, 9), dice.randint(2, 10)
+    ends = [dice.randrange(switches - 1) for _ in range(cameras)]
+    plant, chains = ring(switches, [*ends, switches - 1], **dice.choice([{}, {"jitter": "port"}])), []
+    del plant["links"][switches - 1]
+    plant["nodes"][-1] |= {"kind": "edge", "lanes": cameras}
+    plant["nodes"].append({"id": "plc", "kind": "device"})
+    plant["links"].append({"id": "out", "a": f"e{cameras}", "b": "plc", "mbps": 1000})
+    for index, at in enumerate(ends):
+        queue = dice.choice(["large", "large", "small"])
+        plant["nodes"][switches + index] |= {"host": [f"e{cameras}"], "class": queue}
+        chains.append(stream(f"c{index}", index, cameras, range(at, switches - 1), 90_000,
+                             dice.randint(500, 11_500 // cameras), queue))
+        chains[-1]["spec"] |= {"sink": "plc", "stages": [{"wcet_us": SLOT_US, "out_bytes": 1}]}
+        chains[-1]["grants"][0]["hops"] += [{"node": f"e{cameras}", "runs": [[900, 1, 1]]},
+                                            {"link": "out", "from": f"e{cameras}", "runs": [[901, 1, 84]]}]
+    return plant, chains
+
+
 class Levels(harness.TestCase):
     def tighten(self, plant, chains):
         ports = Ports(plant)
@@ -81,6 +102,14 @@ class Levels(harness.TestCase):
         stays = []
         for seed in range(12):
             plant, chains = circling(seed)
+            self.tighten(plant, chains)
+            stays.append(self.play(plant, chains)["longest_stay"])
+        self.assertTrue(0.5 < max(stays) <= 1, stays)
+
+    def test_nor_where_hosted_cameras_send_along_a_line(self):
+        stays = []
+        for seed in range(12):
+            plant, chains = along_a_line(seed)
             self.tighten(plant, chains)
             stays.append(self.play(plant, chains)["longest_stay"])
         self.assertTrue(0.5 < max(stays) <= 1, stays)

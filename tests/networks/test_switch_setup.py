@@ -189,8 +189,10 @@ class SetUpNetworks(BedTest):
             for sender, receiver, sent, tos in [("cam-1", "edge-2", small, MARK), ("edge-2", "cam-1", small, MARK),
                                                 ("cam-2", "edge-2", MARK, small), ("edge-2", "cam-2", 0, small),
                                                 ("edge-1", "edge-2", small, small), ("cam-2", "edge-3", small, 0)]:
-                self.assertEqual(self.send(bed, sender, bed.address(sender), receiver, bed.address(receiver), sent), tos)
-            self.assertEqual([bed.queues(kind)["sw-2", "to-edge-2"]["packets"] for kind in ("small", "reserved")], [2, 1])
+                ends = sender, bed.address(sender), receiver, bed.address(receiver)
+                self.assertEqual(self.send(bed, *ends, sent), tos)
+            passed = [bed.queues(kind)["sw-2", "to-edge-2"]["packets"] for kind in ("small", "reserved")]
+            self.assertEqual(passed, [2, 1])
 
     def broadcast(self, bed, ether_type_and_body):
         """From a foreign machine. The packet that follows shows that it has passed."""

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <numeric>
 #include <optional>
 #include <tuple>
 
@@ -16,7 +15,7 @@ namespace {
 
 constexpr double kMostBooked = 0.95;
 constexpr double kRounding = 1e-7;
-constexpr double kSettledUs = 0.5;
+constexpr double kSettled = 0.5;
 
 // The link over which frames come to a port, or none at their sender.
 using Input = std::optional<ResourceIndex>;
@@ -84,7 +83,12 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Levels& l
              std::max(all.keep_alive_rate, own.keep_alive_rate),
              all.has_whole_frames && all.frame_bytes == own.frame_bytes};
       input = hop.resource;
-      own.lag_us += is_listed(segment_at(hops, hop.index)) ? hop.hop->queue_us : levels[{hop.resource, queue}];
+      // In a hosted device's own card, the time that its own lead takes to leave does not make it burstier.
+      const double own_lead_us = plant.is_hosted(plant.from(hop.resource))
+                                     ? own.lag_us * own.rate * plant.timing().slot_us / plant.capacity(hop.resource)
+                                     : 0;
+      own.lag_us += is_listed(segment_at(hops, hop.index)) ? hop.hop->queue_us
+                                                           : std::max(levels[{hop.resource, queue}] - own_lead_us, 0.0);
       own.lag_us += static_cast<double>(longest_crossing_us(plant, hop.resource));
     }
   }
@@ -96,16 +100,39 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Levels& l
   }
 }
 
-// The most that the input's cable itself can pass in that time.
-double passes_in(const Plant& plant, Input input, double us) {
-  if (!input) return std::numeric_limits<double>::infinity();
-  return static_cast<double>(full_frame(plant)) +
-         speed_of(plant, *input) * (us + static_cast<double>(longest_crossing_us(plant, *input)));
+// In any time, no more than a burst and a rate come.
+struct Line {
+  double bytes = std::numeric_limits<double>::infinity();
+  double rate = 0;
+
+  [[nodiscard]] double at(double us) const { return bytes + rate * us; }
+};
+
+// What limits one input's streams together: their sum, and their cable.
+struct Feed {
+  const std::vector<Stream>* streams;
+  Line even;
+  Line cable;
+};
+
+using Outputs = std::map<QueueName, Line>;
+
+// Streams that were all of the queue before are no burstier than that queue's output.
+Feed feed_of(const Plant& plant, Input input, QueueClass queue, const std::vector<Stream>& streams, Outputs& outputs) {
+  Feed feed{&streams, {0, 0}};
+  for (const Stream& one : streams) feed.even = {feed.even.bytes + one.even_bytes_in(0), feed.even.rate + one.rate};
+  if (!input) return feed;
+  const double speed = speed_of(plant, *input);
+  feed.cable = {
+      static_cast<double>(full_frame(plant)) + speed * static_cast<double>(longest_crossing_us(plant, *input)), speed};
+  const Line output = outputs.try_emplace({*input, queue}, Line{0, 0}).first->second;
+  if (output.rate <= feed.even.rate * (1 + kRounding)) feed.even.bytes = std::min(feed.even.bytes, output.bytes);
+  return feed;
 }
 
-// What has come and not left is largest when a pacer has just got another frame, or when a cable has just caught up
-// with its pacers. This goes from one such time to the next, until even an even flow could not queue more.
-double backlog_of(const Plant& plant, const Inputs& inputs, double service_rate) {
+// What has come and not left is largest when a pacer has just got another frame, or when one of an input's limits has
+// just caught up with another. This goes from one such time to the next, until even an even flow could not queue more.
+double backlog_of(const std::vector<Feed>& feeds, double service_rate) {
   constexpr int kMostTimes = 2'000;  // in a port that is booked in full, the queue never shrinks
   double most = 0;
   double us = 0;
@@ -113,20 +140,23 @@ double backlog_of(const Plant& plant, const Inputs& inputs, double service_rate)
     double backlog = -service_rate * us;
     double even_backlog = backlog;
     double next_us = std::numeric_limits<double>::infinity();
-    for (const auto& [input, streams] : inputs) {
-      double bytes = 0;
-      double slope = 0;
-      for (const Stream& one : streams) {
-        bytes += one.bytes_in(us);
-        even_backlog += one.even_bytes_in(us);
-        slope += one.has_whole_frames ? 0 : one.rate;
+    const auto note_catching_up = [&](const Line& lower, const Line& upper) {
+      if (upper.at(us) > lower.at(us) + kRounding && lower.rate > upper.rate)
+        next_us = std::min(next_us, us + (upper.at(us) - lower.at(us)) / (lower.rate - upper.rate));
+    };
+    for (const auto& [streams, even, cable] : feeds) {
+      Line paced{0, 0};  // until the next frame
+      for (const Stream& one : *streams) {
+        paced.bytes += one.has_whole_frames ? one.bytes_in(us) : one.even_bytes_in(0);
+        paced.rate += one.has_whole_frames ? 0 : one.rate;
         if (one.has_whole_frames)
           next_us = std::min(next_us, (one.frames_in(us) + 1) * one.frame_bytes / one.rate - one.lag_us);
       }
-      const double passed = passes_in(plant, input, us);
-      backlog += std::min(bytes, passed);
-      if (bytes > passed + kRounding && speed_of(plant, *input) > slope)
-        next_us = std::min(next_us, us + (bytes - passed) / (speed_of(plant, *input) - slope));
+      backlog += std::min({paced.at(us), even.at(us), cable.at(us)});
+      even_backlog += even.at(us);
+      note_catching_up(cable, paced);
+      note_catching_up(cable, even);
+      note_catching_up(even, paced);
     }
     most = std::max(most, backlog);
     if (even_backlog <= most) break;
@@ -135,32 +165,40 @@ double backlog_of(const Plant& plant, const Inputs& inputs, double service_rate)
   return most;
 }
 
-// Raises the port's levels to what its streams can cause, and gives the most bytes that wait in it. A small frame waits
-// for a large one that has begun, and a large one for all small ones.
-double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Levels& levels) {
+// Raises the port's levels and outputs to what its streams can cause, and gives the most bytes that wait in it. A small
+// frame waits for a large one that has begun, and a large one for all small ones.
+double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Levels& levels, Outputs& outputs) {
+  const auto frame = static_cast<double>(full_frame(plant));
   double most = 0;
   double service_rate = static_cast<double>(plant.capacity(link)) / plant.timing().slot_us;
   auto before = static_cast<double>(other_bytes(plant, link));
   for (const QueueClass queue : {QueueClass::small, QueueClass::large}) {
     const auto found = port.classes.find(queue);
     if (found == port.classes.end()) continue;
-    const double begun = queue == QueueClass::small ? static_cast<double>(full_frame(plant)) : 0;
-    const double ahead = backlog_of(plant, found->second, service_rate) + std::max(before, begun);
-    levels[{link, queue}] = std::max(levels[{link, queue}], ahead / service_rate);
-    most = std::max(most, ahead);
+    std::vector<Feed> feeds;
+    Line all{0, 0};
     for (const auto& [input, streams] : found->second) {
-      for (const Stream& one : streams) {
-        before += one.even_bytes_in(0);
-        service_rate -= one.rate;
-      }
+      const Line& even = feeds.emplace_back(feed_of(plant, input, queue, streams, outputs)).even;
+      all = {all.bytes + even.bytes, all.rate + even.rate};
     }
+    const double first = queue == QueueClass::small ? std::max(before, frame) : before;
+    const double ahead = backlog_of(feeds, service_rate) + first;
+    levels[{link, queue}] = std::max(levels[{link, queue}], ahead / service_rate);
+    outputs[{link, queue}] = {
+        all.at((first + frame) / service_rate + static_cast<double>(longest_crossing_us(plant, link))), all.rate};
+    most = std::max(most, ahead);
+    before += all.bytes;
+    service_rate -= all.rate;
   }
   return most;
 }
 
-double sum_of(const Levels& levels) {
-  return std::accumulate(levels.begin(), levels.end(), 0.0,
-                         [](double sum, const auto& one) { return sum + one.second; });
+// It rises for as long as any of them does.
+double sum_of(const Levels& levels, const Outputs& outputs) {
+  double sum = 0;
+  for (const auto& [queue, us] : levels) sum += us;
+  for (const auto& [queue, output] : outputs) sum += output.bytes;
+  return sum;
 }
 
 }  // namespace
@@ -179,13 +217,14 @@ void PortRules::require_room(const Plant& plant, Revision revision) const {
   // The levels of a ring depend on each other. They rise from zero until all hold, or are past any allowance.
   Ports ports;
   Levels levels;
+  Outputs outputs;
   std::map<ResourceIndex, double> ahead;
   const auto is_hopeless = [](const auto& level) { return !(level.second <= kMaxQueueUs); };
-  for (double before = -1; sum_of(levels) > before + kSettledUs && std::ranges::none_of(levels, is_hopeless);) {
-    before = sum_of(levels);
+  for (double before = -1; sum_of(levels, outputs) > before + kSettled && std::ranges::none_of(levels, is_hopeless);) {
+    before = sum_of(levels, outputs);
     ports.clear();
     for (const auto& [id, grants] : grants_) add_chain(plant, grants, levels, ports);
-    for (const auto& [link, port] : ports) ahead[link] = raise_levels(plant, link, port, levels);
+    for (const auto& [link, port] : ports) ahead[link] = raise_levels(plant, link, port, levels, outputs);
   }
   const auto require = [&](double used, double limit, std::string_view what, PartIndex part) {
     world_.require(used <= limit * (1 + kRounding), "revision {} overbooks the {} of {}: {:.2f} of {:.2f}", revision,

@@ -14,6 +14,10 @@ from checker.statuses import fallbacks, spec_of
 Flow = namedtuple("Flow", "rate frame lag_us keep_alive_bytes counts_frames")
 # `queue_us` is a total, or a list with a time for each port. The flow is as it leaves the sender.
 Segment = namedtuple("Segment", "pacer ports queue queue_us flow")
+# The flows of one class that come over one link, which passes at most `head` at once and then `line` in each slot.
+Input = namedtuple("Input", "flows burst rate head line left_with")
+# Of one queue: the bytes that leave from a frame's coming until it has left, that time, and the burst of its output.
+Worst = namedtuple("Worst", "ahead stay_us output")
 ROUNDING = 1e-6  # of a byte
 
 
@@ -81,6 +85,7 @@ class Ports:
         self._cabling, self._limits, self._slot_us = Cabling(plant), limits_of(plant), plant["slot_us"]
         self._frame = self._cabling.full_frame
         self._crossings = {}  # by link
+        self._rates = {}  # by port and class
         self._segments = []
         self._passing = defaultdict(list)  # port -> each segment that passes it, with the port's place in that
 
@@ -103,15 +108,25 @@ class Ports:
                     self._crossings[port[0]] = float(cabling.crossing_us(port[0]))
                     self._passing[port].append((segment, place))
 
+    def _lag_us(self, segment, place, levels):
+        """In a hosted device's own card, the time that its own lead takes to leave does not make it burstier."""
+        ports, flow = segment.ports[:place], segment.flow
+        if isinstance(segment.queue_us, list):
+            stays = segment.queue_us[:place]
+        else:
+            stays = [levels[port, segment.queue] for port in ports]
+            if ports and not flow.counts_frames:
+                stays[0] = max(stays[0] - flow.lag_us * flow.rate / self._limits[ports[0]], 0)
+        return flow.lag_us + sum(stays) + sum(self._crossings[link] for link, _ in ports)
+
     def _flows(self, port, levels):
-        """By class and the link before. Segments that share a pacer count once, with the worst of their numbers."""
+        """By class and the port before. Segments that share a pacer count once, with the worst of their numbers."""
         by_pacer = {}
-        for (pacer, ports, queue, queue_us, flow), place in self._passing[port]:
-            stays = queue_us[:place] if isinstance(queue_us, list) else [levels[one, queue] for one in ports[:place]]
-            lag_us = flow.lag_us + sum(stays) + sum(self._crossings[link] for link, _ in ports[:place])
-            key = queue, ports[place - 1][0] if place else None, pacer
+        for segment, place in self._passing[port]:
+            key, flow = (segment.queue, segment.ports[place - 1] if place else None, segment.pacer), segment.flow
             known = by_pacer.get(key, flow)
-            by_pacer[key] = Flow(max(known.rate, flow.rate), max(known.frame, flow.frame), max(known.lag_us, lag_us),
+            by_pacer[key] = Flow(max(known.rate, flow.rate), max(known.frame, flow.frame),
+                                 max(known.lag_us, self._lag_us(segment, place, levels)),
                                  max(known.keep_alive_bytes, flow.keep_alive_bytes),
                                  known.counts_frames and known.frame == flow.frame)
         flows = {"small": defaultdict(list), "large": defaultdict(list)}
@@ -119,64 +134,63 @@ class Ports:
             flows[queue][before].append(flow)
         return flows
 
-    def _brought(self, flows, us):
-        """The most that these bring in that time."""
-        return sum(flow.frame + flow.rate * (flow.lag_us + us) / self._slot_us for flow in flows)
+    def _input(self, before, queue, flows, outputs):
+        """Where all of a queue's flows go on together, their burst is at most the one with which they left it."""
+        burst = sum(flow.frame + flow.rate * flow.lag_us / self._slot_us for flow in flows)
+        rate = sum(flow.rate for flow in flows)
+        if before is None:
+            return Input(flows, burst, rate, inf, 0, inf)  # no cable limits a sender's own frames
+        line = self._cabling.links[before[0]]["mbps"] * self._slot_us / 8
+        left_with = outputs[before, queue] if rate == self._rates[before, queue] else inf
+        return Input(flows, min(burst, left_with), rate,
+                     self._frame + line * self._crossings[before[0]] / self._slot_us, line, left_with)
+
+    def _backlog(self, _port, inputs, served):
+        """Each input brings the lesser of two lines, each a burst and a rate. The worst time is where two cross."""
+        times = [(one.burst - one.head) / (one.line - one.rate) for one in inputs
+                 if one.line > one.rate and one.burst > one.head]
+        return max(sum(min(one.burst + one.rate * time, one.head + one.line * time) for one in inputs) - served * time
+                   for time in [0, *times])
 
     def _brought_in_frames(self, flows, us):
         return sum(frame + rate * (lag_us + us) // (self._slot_us * unit) * unit
                    for rate, frame, lag_us, _, counts_frames in flows for unit in [frame if counts_frames else 1])
-
-    def _line(self, link):
-        """What a cable can pass at once, and then in each slot. No cable limits a sender's own frames."""
-        if link is None:
-            return inf, 0
-        line = self._cabling.links[link]["mbps"] * self._slot_us / 8
-        return self._frame + line * self._crossings[link] / self._slot_us, line
-
-    def _backlog(self, _port, inputs, served):
-        """Each input brings the least of its lines, each a burst and a rate. The worst time is where two cross."""
-        lines = [(self._brought(flows, 0), sum(flow.rate for flow in flows), *self._line(before))
-                 for before, flows in inputs.items()]
-        times = [(burst - head) / (line - rate) for burst, rate, head, line in lines if line > rate and burst > head]
-        return max(sum(min(burst + rate * time, head + line * time) for burst, rate, head, line in lines)
-                   - served * time for time in [0, *times])
 
     def _backlog_of_frames(self, port, inputs, served):
         """The lesser of the backlog, and of what counting whole frames in 32 steps gives."""
         step_us = -(-4 * self._frame * self._slot_us // self._limits[port])
         step = step_us / self._slot_us
         even = self._backlog(port, inputs, served)
-        most = sum(self._brought(flows, 32 * step_us) for flows in inputs.values()) - served * 32 * step
-        lines = [(flows, *self._line(before)) for before, flows in inputs.items()]
+        most = sum(one.burst + one.rate * 32 * step for one in inputs) - served * 32 * step
         for steps in range(1, 33):
             if most >= even:
                 return even
-            come = sum(min(self._brought_in_frames(flows, steps * step_us), head + line * steps * step)
-                       for flows, head, line in lines)
+            come = sum(min(self._brought_in_frames(one.flows, steps * step_us), one.head + one.line * steps * step,
+                           one.left_with + one.rate * steps * step) for one in inputs)
             most = max(most, come - served * (steps - 1) * step)
         return min(most, even)
 
-    def _worst(self, port, levels, backlog):
-        """For each class in use: the bytes that leave from a frame's coming until it has left, and that time.
-
-        A small frame waits for a large one that has begun. A large frame waits for all small ones, even later ones.
-        """
-        flows, capacity, worst = self._flows(port, levels), self._limits[port], {}
-        other = self._cabling.links[port[0]].get("other_bytes", self._frame)
-        small = list(chain.from_iterable(flows["small"].values()))
-        for queue, served, before in (("small", capacity, max(other, self._frame)),
-                                      ("large", capacity - sum(flow.rate for flow in small),
-                                       other + self._brought(small, 0))):
-            if flows[queue]:
-                ahead = backlog(port, flows[queue], served) + before - ROUNDING
-                worst[queue] = ahead, ceil(ahead * self._slot_us / served)
+    def _worst(self, port, levels, outputs, backlog):
+        """For each class in use. A small frame waits for a large one that has begun, and a large one for all small."""
+        worst, served = {}, self._limits[port]
+        first = self._cabling.links[port[0]].get("other_bytes", self._frame)
+        for queue, flows in self._flows(port, levels).items():
+            if inputs := [self._input(before, queue, some, outputs) for before, some in flows.items()]:
+                waits_for = max(first, self._frame) if queue == "small" else first
+                ahead = backlog(port, inputs, served) + waits_for - ROUNDING
+                burst, rate = sum(one.burst for one in inputs), self._rates[port, queue]
+                spread = (waits_for + self._frame) / served + self._crossings[port[0]] / self._slot_us
+                worst[queue] = Worst(ahead, ceil(ahead * self._slot_us / served), burst + rate * spread - ROUNDING)
+                first, served = first + burst, served - rate
         return worst
 
     def _rate_faults(self):
         """Each flow between agents takes its keep-alives in each 10 ms of both directions, and 5% stays free."""
-        flows = {port: [flow for inputs in self._flows(port, Counter()).values() for some in inputs.values()
-                        for flow in some] for port in self._passing}
+        flows = defaultdict(list)
+        for port in self._passing:
+            for queue, inputs in self._flows(port, Counter()).items():
+                flows[port] += (own := list(chain.from_iterable(inputs.values())))
+                self._rates[port, queue] = sum(flow.rate for flow in own)
         for (name, at), own in flows.items():
             link, rate, capacity = self._cabling.links[name], sum(flow.rate for flow in own), self._limits[name, at]
             taken = sum(flow.keep_alive_bytes for end in "ab" for flow in flows.get((name, link[end]), []))
@@ -200,7 +214,7 @@ class Ports:
     def _memory_faults(self, worst):
         memory = Counter()
         for (link, at), queues in worst.items():
-            node, held = self._cabling.nodes[at], max(ahead for ahead, _ in queues.values()) + self._frame
+            node, held = self._cabling.nodes[at], max(one.ahead for one in queues.values()) + self._frame
             memory[at] += held
             if held > node.get("port_buffer_bytes", inf):
                 yield f"link {link} from {at} can queue {held:.0f} bytes"
@@ -209,14 +223,14 @@ class Ports:
                 yield f"switch {at} can queue {held:.0f} bytes"
 
     def _queue_faults(self, backlog, levels):
-        worst, stale = {}, set(self._passing)
+        worst, outputs, stale = {}, Counter(), set(self._passing)
         while stale:
             for port in [port for port in self._passing if port in stale]:
                 stale.remove(port)
-                worst[port] = self._worst(port, levels, backlog)
-                for queue, (_, stay_us) in worst[port].items():
-                    if stay_us > levels[port, queue]:
-                        levels[port, queue] = stay_us
+                worst[port] = self._worst(port, levels, outputs, backlog)
+                for queue, (_, stay_us, output) in worst[port].items():
+                    if stay_us > levels[port, queue] or output > outputs[port, queue] + 0.01:
+                        levels[port, queue], outputs[port, queue] = max(stay_us, levels[port, queue]), output
                         stale.update(later for segment, place in self._passing[port]
                                      for later in segment.ports[place + 1:])
             if faults := [*self._time_faults(levels), *self._memory_faults(worst)]:
@@ -231,6 +245,7 @@ class Ports:
 
     def least_allowances(self):
         """The least total that each segment could state, in the order of their entering. There must be no fault."""
+        assert not self.faults()
         self._queue_faults(self._backlog_of_frames, levels := Counter())
         return [sum(levels[port, segment.queue] for port in segment.ports) for segment in self._segments]
 
