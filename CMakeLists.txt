@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(hollowmere VERSION 0.6.0 LANGUAGES CXX)
+project(hollowmere VERSION 0.7.0 LANGUAGES CXX)
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)

@@ -83,6 +83,8 @@ void import_history(const frozen::ledger::History& old, ledger::Tables& tables) 
 ledger::Tables import_tables(const frozen::ledger::Ledger& from) {
   const OldTables& old = from.tables();
   ledger::Tables tables;
+  // As release 0.6.0 converted it, whose entries may follow in the log. The leader raises it from there.
+  tables.feature_version = 5;
   tables.epoch = old.epoch;
   tables.revision = old.revision;
   tables.time_us = old.time_us;

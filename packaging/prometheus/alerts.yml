@@ -92,7 +92,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} cannot leave a draining part"}
       - alert: HollowmerePartUnhealthy
-        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link|way", kind!~"broken_profile|not_upgraded|second_agent|overloaded"})
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject=~"node|link|way", kind!~"broken_profile|second_agent|overloaded"})
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is not healthy"}

@@ -126,7 +126,7 @@ TEST(RoutedWay, N1691AStoredGrantOffTheRouteMovesAndIsNeverRevoked) {
     ASSERT_FALSE(old.put(real_chain("c")));
     Bench bench(stored_with(old, with_faster_card(with_hosted_camera())));
     bench.leader.apply({ledger::SetMode{{link_part(bench.ledger.plant().find_link("fast").value())}, mode}});
-    bench.leader.apply({ledger::RaiseFeatures{5}});
+    bench.leader.apply({ledger::RaiseFeatures{kLeastFeatureVersion}});
     EXPECT_EQ(bench.ledger.find("c")->state, State::running);
     bench.settle();
     const ChainPtr chain = bench.ledger.find("c");

@@ -1,5 +1,6 @@
 // What release 0.5.0 has stored loads, and the leader takes away the grants that do not fit or that prove nothing.
 
+#include "base/codec.h"
 #include "ledger/decider.h"
 #include "plant_scenes.h"
 
@@ -59,47 +60,45 @@ TEST(UnsoundLedger, AChainThatFitsElsewhereIsPlacedAgain) {
   EXPECT_EQ(edge_of(bench.ledger.find("b")->grants.front()), kEdgeB);
 }
 
-TEST(UnsoundLedger, N1508AGrantWithoutAProofGoesWhenTheUpgradeEnds) {
+TEST(UnsoundLedger, N1508AGrantWithoutAProofGoesWithTheFirstEntry) {
   Bench old(with_jitter_at_the_plc(1'000));
   ASSERT_FALSE(old.put(tracker()));
   Bench bench(stored_with(old, with_jitter_at_the_plc(9'000)));
-  bench.leader.apply({ledger::RaiseFeatures{5}});
   bench.settle();
   ASSERT_EQ(bench.ledger.find("tracker")->state, State::revoked);
   EXPECT_THAT(bench.ledger.find("tracker")->trouble.value()->message, HasSubstr("it may miss 1 of its cycles"));
 }
 
-TEST(UnsoundLedger, N1905AndNotBeforeThoughTheLogHasANewPlant) {
-  Bench old(with_jitter_at_the_plc(1'000));
-  ASSERT_FALSE(old.put(tracker()));
-  ledger::Ledger next(stored_with(old, with_jitter_at_the_plc(1'000)));
-  ledger::Effects logged{.books = {.next_grant = next.tables().next_grant}};
-  logged.edit_rare().layout = std::make_shared<const Layout>(with_jitter_at_the_plc(9'000));
-  next.replay(logged);
-  next.advance(kSecond);
-  EXPECT_EQ(next.find("tracker")->state, State::running);
-}
-
-TEST(UnsoundLedger, N1509PacketsAreCountedAsBeforeUntilTheUpgradeEnds) {
-  Bench old(two_lines());
-  ASSERT_FALSE(old.put(small_real_message("c")));
+// The log's grant fitted by the count of its release. One member replays that entry, and one has it in its snapshot.
+TEST(UnsoundLedger, N1509MembersAgreeOnAnOldLogThatOverbooksByTodaysCount) {
   Layout weak = two_lines();
   weak.nodes[1].carry_mbps = 10;
-  ledger::Ledger follower(stored_with(old, weak));
-  ledger::Decider decider(follower.frozen_tables(), ledger::kRemembered);
-  follower.replay(decider.advance(kSecond, 0));
-  EXPECT_EQ(follower.tables().revision, old.ledger.tables().revision);
-  follower.replay(decider.decide({ledger::RaiseFeatures{5}}));
-  EXPECT_EQ(follower.find("c")->state, State::displaced);
-}
-
-TEST(UnsoundLedger, N1509AFollowerCountsPacketsAnewAtTheSameEntry) {
   Bench old(two_lines());
-  ASSERT_FALSE(old.put(small_real_message("c")));
-  ledger::Ledger follower(stored_with(old, two_lines()));
-  EXPECT_NE(follower.occupancy().carry_loads(), old.ledger.occupancy().carry_loads());
-  follower.replay(ledger::Decider(follower.frozen_tables(), ledger::kRemembered).decide({ledger::RaiseFeatures{5}}));
-  EXPECT_EQ(follower.occupancy().carry_loads(), old.ledger.occupancy().carry_loads());
+  const ledger::Effects put = ledger::Decider(old.ledger.frozen_tables(), ledger::kRemembered)
+                                  .decide({old.plan({share(small_real_message("c"))}).decide});
+  const auto stored_at = [&](std::uint32_t version) {
+    ledger::Tables tables = stored_with(old, weak);
+    tables.feature_version = version;
+    return tables;
+  };
+  EXPECT_THROW(ledger::Ledger(stored_at(kLeastFeatureVersion)).replay(put), DecodeError);
+  for (const std::uint32_t version : {4, 5}) {
+    for (const bool leads_from_snapshot : {false, true}) {
+      ledger::Ledger replayed(stored_at(version));
+      ledger::Decider decider(replayed.frozen_tables(), ledger::kRemembered);
+      replayed.replay(put);
+      decider.follow({&put, 1});
+      ledger::Ledger loaded(ledger::decode_tables(ledger::save_tables(replayed.tables())));
+      ledger::Decider other(loaded.frozen_tables(), ledger::kRemembered);
+      const ledger::Effects first = (leads_from_snapshot ? other : decider).advance(kSecond, 0);
+      for (ledger::Ledger* member : {&replayed, &loaded}) {
+        member->replay(first);
+        EXPECT_EQ(member->tables().feature_version, kLeastFeatureVersion);
+        EXPECT_EQ(member->find("c")->state, State::displaced);
+      }
+      EXPECT_EQ(ledger::save_tables(replayed.tables()), ledger::save_tables(loaded.tables()));
+    }
+  }
 }
 
 }  // namespace

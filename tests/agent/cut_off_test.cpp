@@ -66,21 +66,18 @@ TEST(CutOffAgent, TellsANeighbourOfASilenceOverOnlyAFewOfTheLinksThatWork) {
 }
 
 TEST(CutOffAgent, U19ProvesItsRelayedReportsWithTheKeyThatItToldTheControllers) {
-  for (const std::uint32_t version : {protocol::kRelayProofVersion - 1, protocol::kRelayProofVersion}) {
-    Link spare = Rig().plant().links()[1];
-    spare.id = "spare";
-    Rig rig(false, 1, {}, 2, 2 * kPeriod, {spare});
-    rig.feature_version = version;
-    rig.run(kSecond);
-    const std::optional<protocol::RelayKey> key = rig.at(kSw1).links.relay_key;
-    ASSERT_EQ(key.has_value(), version == protocol::kRelayProofVersion);
-    rig.fault(kSw1, {Fault::Kind::cut});
-    rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
-    rig.run(kSecond);
-    ASSERT_THAT(rig.at(kEdge1).links.relayed, ::testing::SizeIs(1));
-    const protocol::RelayedReport& report = rig.at(kEdge1).links.relayed.front();
-    EXPECT_EQ(report.proof, key ? proof_of(report, *key) : 0);
-  }
+  Link spare = Rig().plant().links()[1];
+  spare.id = "spare";
+  Rig rig(false, 1, {}, 2, 2 * kPeriod, {spare});
+  rig.run(kSecond);
+  const std::optional<protocol::RelayKey> key = rig.at(kSw1).links.relay_key;
+  ASSERT_TRUE(key.has_value());
+  rig.fault(kSw1, {Fault::Kind::cut});
+  rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
+  rig.run(kSecond);
+  ASSERT_THAT(rig.at(kEdge1).links.relayed, ::testing::SizeIs(1));
+  const protocol::RelayedReport& report = rig.at(kEdge1).links.relayed.front();
+  EXPECT_EQ(report.proof, proof_of(report, *key));
 }
 
 }  // namespace

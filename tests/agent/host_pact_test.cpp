@@ -80,10 +80,7 @@ class Pair {
 
   void hear_controller(NodeIndex host, const HostPact::Moment& now) {
     std::optional<HostPact>& pact = hosts_[host];
-    if (!pact) {
-      pact.emplace(2 * ++boots_).set_hosts({{kDevice, {{host}, {1 - host}}}}, now);
-      if (scene_.has_pact) pact->bind();
-    }
+    if (!pact) pact.emplace(2 * ++boots_).set_hosts({{kDevice, {{host}, {1 - host}}}}, now);
     for (std::size_t chain = 0; chain < scene_.chains; ++chain)
       pact->set(ledger_at(chain, now.plant - (host == 0 ? scene_.lag : 0),
                           !scene_.from_controller[host].holds(now.plant - kCycle)),
@@ -99,7 +96,7 @@ class Pair {
     for (auto& mail = mail_[host]; !mail.empty() && mail.front().first <= time; mail.pop_front())
       pact->hear(mail.front().second, now);
     std::vector<protocol::HostWord> words;
-    pact->speak(now, words);
+    if (scene_.has_pact) pact->speak(now, words);
     for (protocol::HostWord& word : words) {
       EXPECT_TRUE(word.news.size() < 2 || encode(word).size() < protocol::kMaxDatagramBytes);
       if (!scene_.from_other_host[1 - host].holds(time))
@@ -109,7 +106,8 @@ class Pair {
     const Instance instance(Cycles(Duty{.period_us = kCycle}), time + (scene_.is_source ? kCycle : 0) + host);
     const HostPact::Key key = key_of(scene_.chains - 1);
     const auto later = std::ranges::upper_bound(pact->stints_of(key), instance.name_us, {}, &Stint::from_us);
-    if (pact->is_own(*std::prev(later)) && pact->serve(key, instance, now)) served.push_back(instance.start_us);
+    if (pact->is_own(*std::prev(later)) && (!scene_.has_pact || pact->serve(key, instance, now)))
+      served.push_back(instance.start_us);
   }
 
   Scene scene_;
@@ -181,7 +179,7 @@ TEST(HostPact, AHostThatHasBeenSilentTellsNothingFromBeforeAnothersFirstStint) {
   stints.note_time({kBegin, kBegin});
   stints.configure(slice);
   stints.set({"c", {{{kDevice}, 0, kSecond}}, kSecond});
-  stints.note_informed({kBegin, true});
+  stints.note_informed({kBegin});
   Report report;
   for (Micros now = kBegin; now <= kEnd; now += kCycle) {
     stints.note_time({now, now});
@@ -189,7 +187,7 @@ TEST(HostPact, AHostThatHasBeenSilentTellsNothingFromBeforeAnothersFirstStint) {
   }
   ASSERT_EQ(report.silences.size(), 1);
   stints.set({"c", {{{kDevice}, 1, kEnd - kSecond}}, kRepair});
-  stints.note_informed({kEnd, true});
+  stints.note_informed({kEnd});
   EXPECT_FALSE(stints.serve("c", {kDevice}, {Cycles(Duty{.period_us = kCycle}), kEnd - kSecond - kCycle}));
 }
 
@@ -215,7 +213,6 @@ TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
     std::vector<protocol::HostWord> words;
     for (const NodeIndex host : {0, 1, 0, 1}) {
       hosts[host].set_hosts({{kDevice, {{host}, {1 - host}}}}, {time, time});
-      hosts[host].bind();
       hosts[host].note_informed(time);
       hosts[host].set({"c", stints, time}, {time, time});
       for (const protocol::HostWord& word : std::exchange(words, {})) hosts[host].hear(word, {time, time});
@@ -231,46 +228,11 @@ TEST(HostPact, AHostThatARestoreGivesThePastServesNoneOfItAgain) {
   EXPECT_TRUE(hosts[0].serve(key, {cycles, last_us + kCycle}, now));
 }
 
-TEST(HostPact, N2161NorBeforeThePactBinds) {
-  const HostPact::Key key("c", {kDevice});
-  const Cycles cycles(Duty{.period_us = kCycle});
-  for (const Micros since_handover_us : {kSecond / 2, 3 * kSecond}) {
-    HostPact pact(2);
-    pact.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
-    pact.set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin + kCycle}}, kBegin}, {kBegin, kBegin});
-    ASSERT_TRUE(pact.serve(key, {cycles, kBegin}, {kBegin, kBegin}));
-    const HostPact::Moment now{kBegin + since_handover_us, kBegin + since_handover_us};
-    pact.note_restore(now);
-    pact.set({"c", {{key.second, 0, kSecond}}, now.plant}, now);
-    pact.note_no_pact();
-    EXPECT_FALSE(pact.serve(key, {cycles, now.plant - kCycle}, now));
-    const HostPact::Moment later{now.local + 3 * kSecond / 2, now.plant + 3 * kSecond / 2};
-    EXPECT_TRUE(pact.serve(key, {cycles, later.plant}, later));
-  }
-}
-
-TEST(HostPact, N2162AHandoverFromBeforeItBindsIsNotWaitedForAfterwards) {
-  const HostPact::Key key("c", {kDevice});
-  const Cycles cycles(Duty{.period_us = kCycle});
-  // A new process has its first stints just before it hears that the cluster has the pact.
-  for (const bool has_pact : {false, true}) {
-    HostPact pact(2);
-    pact.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
-    pact.set({"c", {{key.second, 1, kSecond}, {key.second, 0, kBegin}}, kBegin}, {kBegin, kBegin});
-    if (!has_pact) pact.note_no_pact();
-    const HostPact::Moment now{kBegin + 5 * kCycle, kBegin + 5 * kCycle};
-    pact.bind();
-    pact.note_informed(now.local);
-    EXPECT_EQ(pact.serve(key, {cycles, now.plant}, now), !has_pact);
-  }
-}
-
 TEST(HostPact, N1876NorIfTheRestoredPlantLacksTheOtherHost) {
   const HostPact::Key key("c", {kDevice});
   const Cycles cycles(Duty{.period_us = kCycle});
   HostPact host(2);
   host.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
-  host.bind();
   host.set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin}}, kBegin}, {kBegin, kBegin});
   host.set_hosts({{kDevice, {{0}, {}}}}, {kRepair, kRepair});
   host.set({"c", {{key.second, 0, kSecond}}, kRepair}, {kRepair, kRepair});
@@ -288,7 +250,6 @@ TEST(HostPact, N1871ASuccessorWaitsWhileTheFormerHostsProgramHasResultsToTake) {
     std::vector<protocol::HostWord> words;
     for (const NodeIndex host : {0, 1, 0, 1}) {
       hosts[host].set_hosts({{kDevice, {{host}, {1 - host}}}}, {time, time});
-      hosts[host].bind();
       hosts[host].set({"c", {{key.second, 0, kSecond}, {key.second, 1, kBegin}}, kBegin}, {time, time});
       for (const protocol::HostWord& word : std::exchange(words, {})) hosts[host].hear(word, {time, time});
       hosts[host].speak({time, time}, words);

@@ -19,10 +19,6 @@ constexpr std::uint64_t kOther = 2;
 // Both nodes are witnesses, and have been all along.
 class Inquests : public ::testing::TestWithParam<NodeIndex> {
  protected:
-  Inquests() {
-    for (auto& [node, witness] : witnesses) witness.set_feature_version(kStateRecordsVersion);
-  }
-
   // The state that has come back is named for that second.
   void show(NodeIndex node, std::uint64_t second, std::uint64_t key, bool is_trial) {
     const Micros at_us = static_cast<Micros>(second) * kSecond;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "model/graph.h"
+#include "model/state_names.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::carrier {
@@ -72,7 +73,7 @@ class Keepers : public ::testing::Test {
 
   protocol::HoldingView holding = holding_with_state();
   Micros now = 20 * kSecond;
-  Service service{true, 1, kSupportedFeatureVersion};
+  Service service{true, 1};
   bool takes_claims = true;  // the ledger
   Questions questions;
   std::string shelf;
@@ -80,14 +81,9 @@ class Keepers : public ::testing::Test {
   std::vector<protocol::Testimony> asked;
 };
 
-// The ledger has no names yet, so each stage's key is that of its position.
-class KeepersInAnUpgrade : public Keepers {
+// Release 0.6.0 has left the shelf while the ledger had no names, so each stage's key is that of its position.
+class KeepersOfAnOldShelf : public Keepers {
  protected:
-  KeepersInAnUpgrade() {
-    service.feature_version = kStateRecordsVersion - 1;
-    list({"left", "right"});
-  }
-
   void list(const std::vector<std::string>& names) {
     Spec spec = *holding_with_state().spec;
     Stage tracker = spec.stages[0];
@@ -115,28 +111,34 @@ class KeepersInAnUpgrade : public Keepers {
     }
     return states;
   }
+  struct OldHead {
+    Micros life = 0;
+    GrantId newest_grant = 0;
+    std::optional<StateNames> places;
+    TAGS(life = 2, newest_grant = 3, places = 10);
+  };
   void make_first_states() {
-    start_process(kSecond);
-    run({"left", "right"});
-    keeper->keep(holding, made_from({0, 0}), Content::frame);
+    list({"left", "right"});
+    StateNames places = states_of(*holding.spec);
+    for (const std::size_t stage : {0, 1}) places.states[stage].identity = state_key(holding, stage);
+    shelf = encode(OldHead{holding.stateful_since_us, holding.id, places}) + encode(made_from({0, 0}));
     start_process();
     holding.is_candidate = true;
   }
 };
 
-TEST_F(KeepersInAnUpgrade, N1875GiveEachStageItsOwnState) {
+TEST_F(KeepersOfAnOldShelf, N1875GiveEachStageItsOwnState) {
   make_first_states();
   run({"right", "left"});
   EXPECT_TRUE(keeper->continues(holding, made_from({20, 10})));
-  // The upgrade is finished, and the change is then aborted.
-  service.feature_version = kStateRecordsVersion;
+  // The change is then aborted.
   run({"right", "left"});
   holding.is_candidate = false;
   run({"left", "right"});
   EXPECT_TRUE(keeper->continues(holding, made_from({10, 20})));
 }
 
-TEST_F(KeepersInAnUpgrade, N2094KeepAStateThatTheSpecOnTrialLeavesOut) {
+TEST_F(KeepersOfAnOldShelf, N2094KeepAStateThatTheSpecOnTrialLeavesOut) {
   make_first_states();
   run({"right"});
   EXPECT_TRUE(keeper->continues(holding, made_from({20})));
@@ -145,25 +147,6 @@ TEST_F(KeepersInAnUpgrade, N2094KeepAStateThatTheSpecOnTrialLeavesOut) {
   holding.is_candidate = false;
   run({"left", "right"});
   EXPECT_TRUE(keeper->continues(holding, made_from({10, 20})));
-}
-
-TEST_F(KeepersInAnUpgrade, N1875KnowOfWhichSpecTheWitnessesStatesAre) {
-  holding.state_witnesses.erase(holding.state_witnesses.begin());
-  for (const bool has_switched : {false, true}) {
-    shelf.clear();
-    list({"left", "right"});
-    holding.from_us = kSecond;
-    start_process();
-    list({"right", "left"});
-    holding.from_us = 15 * kSecond;
-    keeper->note_grant(holding, 10 * kSecond, {now, now});
-    protocol::Testimony testimony = asked.back();
-    testimony.answer = encode(Recollection{(has_switched ? 16 : 14) * kSecond, made_from({0, 0})});
-    questions.hear(testimony, now);
-    wait(0);
-    run({"right", "left"});
-    EXPECT_TRUE(keeper->continues(holding, has_switched ? made_from({10, 20}) : made_from({20, 10})));
-  }
 }
 
 TEST_F(Keepers, N1752KeepTheOldStateThroughAnyNumberOfTrialsThatSkip) {
@@ -234,14 +217,6 @@ TEST_F(Keepers, N1877DoubtWhatRelease050HasSavedBeforeARestore) {
   holding.served_grant = 999'999;
   start_process();
   EXPECT_TRUE(keeper->has_inquest());
-}
-
-TEST_F(Keepers, MakeNoClaimUntilTheUpgradeIsFinished) {
-  service.feature_version = 4;
-  start_process();
-  hear(kEdgeB, 10);
-  EXPECT_TRUE(holding.state_claims.empty());
-  EXPECT_TRUE(keeper->continues(holding, child_of(10)));
 }
 
 TEST_F(Keepers, N1042ServeOnlyWhileTheLedgerHasTheirClaim) {

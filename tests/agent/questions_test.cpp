@@ -56,7 +56,6 @@ TEST_P(LinkOfMbps, N1558CarriesEachLostStateOnceAndHoldsUpNoHeartbeat) {
   EXPECT_EQ(carried, kChains);
 }
 
-// So does a keeper of release 0.5.0.
 TEST(Witness, N1647KeepsItsPaceIfEveryQuestionIsRepeatedAllTheTime) {
   Witness witness = witness_of_large_states();
   std::vector<Testimony> answers;

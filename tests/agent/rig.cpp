@@ -156,7 +156,7 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
     reply(table);
   };
   const auto answer = [&](const Heartbeat& heartbeat) {
-    if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}, feature_version});
+    if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}});
   };
   std::visit(
       Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); },

@@ -85,7 +85,6 @@ class Rig {
   [[nodiscard]] std::vector<std::string> silences() const;
 
   Micros plant_offset = 7 * kSecond;
-  std::uint32_t feature_version = kSupportedFeatureVersion;
   std::function<bool(std::uint32_t controller, const protocol::Hello&)> answers = [](auto, auto&) { return true; };
   std::function<int(Datagram&)> copies = [](Datagram&) { return 1; };
   std::function<Micros(const Datagram&)> delay = [](const Datagram&) { return 0; };

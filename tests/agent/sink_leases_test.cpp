@@ -52,7 +52,7 @@ class SinkLease : public testing::Test {
     for (const Micros end = now + time_us; now < end;) {
       now += kCycle;
       stints.note_time({now, now});
-      if (has_controller) stints.note_informed({now, true});
+      if (has_controller) stints.note_informed({now});
       leases.poll({now, now});
     }
   }

@@ -5,7 +5,7 @@
 namespace hollowmere::agent {
 namespace {
 
-// The table can tell of the upgrade's end a moment before a clock names the era.
+// The table can come a moment before a clock names the era.
 TEST(FirstTimeMark, N2035WaitsForTheNameOfItsEra) {
   TimeMarks marks({});
   std::ignore = marks.next({.cluster = 1, .plant_us = kSecond});

@@ -28,7 +28,7 @@ class Agents(harness.TestCase):
         folder = Path(argv[argv.index("--credentials") + 1])
         host, port = cluster.manifest["members"].split(":")
         plain = socket.create_connection((host, int(port)), timeout=harness.PATIENCE_S)
-        ours = b"HMR\x04\x00\x01\x00" + os.urandom(15)
+        ours = b"HMR\x05\x00\x01\x00" + os.urandom(15)
         plain.sendall(ours)
         theirs = plain.recv(len(ours))
         context = ssl.create_default_context(cafile=folder / "ca.pem")

@@ -107,8 +107,8 @@ class AlertTest(harness.TestCase):
                 self.check({(subject, kinds[0]): "1 1 stale _ " * 20, (subject, kinds[1]): "stale _ 1 1 " * 20},
                            [alert])
 
-    def test_an_unfinished_upgrade_and_a_rejected_agent_call_no_node_unhealthy(self):
-        self.check({("node", "not_upgraded"): 900, ("node", "second_agent"): 900}, [])
+    def test_a_rejected_agent_calls_no_node_unhealthy(self):
+        self.check({("node", "second_agent"): 900}, [])
 
     def test_no_alert_resolves_while_no_controller_can_tell(self):
         def series(name, values, labels=""):

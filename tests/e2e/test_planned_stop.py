@@ -107,6 +107,6 @@ class PlannedStop(harness.TestCase):
         argv = self.start(controllers=1, agents=1).agent("cell")["argv"]
         host, port = argv[argv.index("--controllers") + 1].rsplit(":", 1)
         with socket.create_connection((host, int(port)), harness.PATIENCE_S) as connection:
-            connection.sendall(b"HMR\3".ljust(GREETING_BYTES, b"\0"))
+            connection.sendall(b"HMR\4".ljust(GREETING_BYTES, b"\0"))
             answer = connection.makefile("rb").read()
-        self.assertEqual((answer[:4], len(answer)), (b"HMR\4", GREETING_BYTES))
+        self.assertEqual((answer[:4], len(answer)), (b"HMR\5", GREETING_BYTES))

@@ -413,7 +413,6 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
 
 TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
   const protocol::RelayKey key{1, 2};
-  evidence.demand_proofs(true);
   evidence.hear(plant, edge(0) + 1, {.plant_us = micros(now), .links = {.nodes = {edge(0)}, .relay_key = key}}, now);
   out_of_touch.insert(edge(0));
   pass(200ms);
@@ -435,7 +434,6 @@ TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
 
 TEST_F(Verdicts, U19NorIsOneBelievedWhoseWitnessHasNoKnownKey) {
   evidence = {};
-  evidence.demand_proofs(true);
   const protocol::RelayedReport report{.witness = edge(0), .link = edge_link(0), .at_us = micros(now)};
   evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {.nodes = {sw(0)}, .relayed = {report}}}, now);
   EXPECT_EQ(evidence.of(edge(0)).relayed_on(edge_link(0), {}, now), nullptr);

@@ -5,7 +5,6 @@
 #include "ledger/state_rules.h"
 #include "model/state.h"
 #include "model/state_names.h"
-#include "support/known.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {
@@ -143,12 +142,6 @@ TEST_F(StateNaming, N1875MatchesTheStagesOfATimedSpecFromBeforeTheUpgrade) {
   EXPECT_THAT(identities_in(draft.state_names, *timed), ElementsAre(first[1], first[0], _));
 }
 
-TEST_F(StateNaming, N1875AlsoIfItsTimeComesBeforeTheUpgradeIsFinished) {
-  const Identities first = admit({{"a", 1}, {"b", 2}});
-  tables.feature_version = kStateRecordsVersion - 1;
-  expected_failure("N1875", put({{"b", 2}, {"a", 1}}).at(0) == first[1]);
-}
-
 TEST_F(StateNaming, N2092GivesEachTimedSpecItsOwnAtAnotherSink) {
   admit({{"a", 1}});
   chain.state = State::running;
@@ -182,15 +175,6 @@ TEST_F(StateNaming, N1755SeesThatATimedSpecWouldGetAnotherCamerasState) {
   chain.versions = std::make_shared<const Versions>(draft);
   EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}, {"b", 2}})), 0);
   EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}})), std::nullopt);
-}
-
-TEST_F(StateNaming, RecordsNothingDuringAnUpgradeAndKnowsWhatMustWait) {
-  tables.feature_version = kStateRecordsVersion - 1;
-  admit({{"a", 1}, {"b", 2}});
-  EXPECT_EQ(stage_misled_by_position(chain, graph_of({{"b", 2}})), 0);
-  EXPECT_EQ(stage_misled_by_position(chain, graph_of({{"a", 1}})), std::nullopt);
-  put({{"a", 1}});
-  EXPECT_TRUE(chain.state_names.empty());
 }
 
 TEST(StateLimits, N1561HoldForALoneChainIfAStageFollowsTheOneWithState) {

@@ -195,7 +195,7 @@ TEST_F(DistantHost, N2052NorIfTheFormerOneStartsWithTheRestore) {
 }
 
 TEST_F(DistantHost, N2161NorIfTheBackupIsFromBeforeThePact) {
-  version_of_backup = protocol::kHostPactVersion - 1;
+  version_of_backup = 4;
   replace_host_and_restore(true);
   EXPECT_TRUE(is_served_once_and_last_by_former());
 }

@@ -204,8 +204,7 @@ class Agent::Parts final : private dataplane::Listener {
     }
     if (shut_out_.poll(now_.local, session.is_served())) configure();
     host_post_.poll(now_.local, session.is_served());
-    if (!follows_ledger() && dataplane.has_stints() && feature_version_ >= protocol::kHostPactVersion)
-      host_checks_.ask(now_.local, output_.datagrams);
+    if (!follows_ledger() && dataplane.has_stints()) host_checks_.ask(now_.local, output_.datagrams);
     if (const std::vector<LinkIndex> unused = ways.close_unused(now_.local); !unused.empty()) {
       dataplane.close_ports(unused, now_);
       monitor.close_ports(unused, now_);
@@ -343,8 +342,7 @@ class Agent::Parts final : private dataplane::Listener {
     if (shut_out_addresses_.contains(std::string(from))) {
       check->is_answer = true;
       host_checks_.pass_back(*check, output_.datagrams);
-    } else if ((feature_version_ >= protocol::kHostPactVersion || was_told_of_restore_) &&
-               !ways.contact_of(check->asker).is_revoked && host_checks_.may_pass_on(now_.local)) {
+    } else if (!ways.contact_of(check->asker).is_revoked && host_checks_.may_pass_on(now_.local)) {
       session.send(std::move(*check));
     }
   }
@@ -385,7 +383,7 @@ class Agent::Parts final : private dataplane::Listener {
     protocol::LinkReports reports = monitor.reports(now_);
     devices.report(now_, reports.reports);
     reports.programs = programs_.reports(now_);
-    if (feature_version_ >= protocol::kRelayProofVersion) reports.relay_key = settings.relay_key;
+    reports.relay_key = settings.relay_key;
     reports.relayed = relay_.on_heartbeat(reports, now_.plant);
     return reports;
   }
@@ -398,7 +396,7 @@ class Agent::Parts final : private dataplane::Listener {
   [[nodiscard]] TimeMarks::Time time() const { return {cluster_, session.era(), now_.plant}; }
 
   void mark_time() {
-    if (now_.local < next_mark_local_ || !has_table_ || feature_version_ < protocol::TimeMark::kVersion) return;
+    if (now_.local < next_mark_local_ || !has_table_) return;
     const std::optional<protocol::TimeMark> mark = marks_.next(time());
     if (!mark) return;
     next_mark_local_ = now_.local + protocol::TimeMark::kEvery;
@@ -406,7 +404,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_service(bool is_served, std::uint64_t epoch) {
-    const carrier::Service service{is_served, epoch, feature_version_, now_.local < restore_is_news_until_};
+    const carrier::Service service{is_served, epoch, now_.local < restore_is_news_until_};
     if (std::exchange(service_, service) != service) dataplane.give(service);
   }
 
@@ -434,10 +432,9 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::Ack& ack) {
     if (!ack.clock) return;
-    feature_version_ = ack.feature_version;
     take(*ack.clock);
     if (!session.current() || ack.offer == protocol::Offer::none || !ack.clock->echo_local_us) return;
-    informed_ = {*ack.clock->echo_local_us - set_back_us_, ack.feature_version >= protocol::kHostPactVersion};
+    informed_ = {*ack.clock->echo_local_us - set_back_us_};
     // After a long stall any carrier waits for this. One that has no grant may not be running.
     const bool is_awaited = now_.local < stall_waits_until_ && dataplane.has_real_grants();
     if (dataplane.has_stints() || now_.local < stints_kept_until_ || is_awaited) dataplane.give(informed_);
@@ -446,7 +443,6 @@ class Agent::Parts final : private dataplane::Listener {
   void take(const protocol::Welcome& welcome) {
     const bool is_first = !clock_.known();
     cluster_ = welcome.cluster;
-    was_told_of_restore_ = welcome.follows_restore;
     if (welcome.follows_restore && !has_table_) restore_is_news_until_ = now_.local + micros(timers::kUnsettledFor);
     take(welcome.clock);
     if (is_first) clock_.note_not_before(welcome.clock, micros(session.chosen_at()));
@@ -550,7 +546,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::ranges::for_each(table.ended, check_end);
     std::ranges::for_each(table.stints, check_stints);
     tell_service(false, table.epoch);
-    informed_ = {micros(session.chosen_at()) - set_back_us_, table.has_host_pact};
+    informed_ = {micros(session.chosen_at()) - set_back_us_};
     host_checks_.follow(table, *slice_);
     host_post_.set_routes(std::move(table.host_routes));
     if (dataplane.has_stints() || !table.stints.empty()) set_stints(table);
@@ -682,8 +678,6 @@ class Agent::Parts final : private dataplane::Listener {
   absl::flat_hash_set<std::string> shut_out_addresses_;
   HostPost host_post_{ways};
   HostChecks host_checks_{ways};
-  // By its present controller, which therefore answers those, even if the backup had an earlier feature version.
-  bool was_told_of_restore_ = false;
   Micros restore_is_news_until_ = -kNever;  // to a carrier that starts with the first attached chain
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;
@@ -710,8 +704,7 @@ class Agent::Parts final : private dataplane::Listener {
   absl::flat_hash_map<std::string, std::string> far_addresses_;  // by link
   std::optional<protocol::Slice> slice_;                         // without the ways
   bool has_table_ = false;
-  std::uint32_t feature_version_ = 0;  // the cluster's
-  carrier::Service service_;           // as the carrier was last told
+  carrier::Service service_;  // as the carrier was last told
   Micros table_local_ = 0;
   Micros counting_from_ = 0;
   Micros started_local_ = 0;

@@ -185,7 +185,6 @@ void Carrier::Parts::take(const Service& service) {
   if (service.epoch != outlets_.service().epoch && (outlets_.service().epoch != 0 || service.follows_restore))
     stints_.note_restore();
   if (service.epoch != outlets_.service().epoch) witness_.begin_anew(now_);
-  witness_.set_feature_version(service.feature_version);
   stints_.set_service(service);
   outlets_.set_service(service, now_);
 }

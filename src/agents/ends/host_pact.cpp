@@ -117,7 +117,7 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
     end.forget_local = kNever;
     const Micros since_local = news.is_next ? end.awaits_since_local : kNever;
     // Another host may have told of a later ledger than this agent's controller has.
-    if (version >= end.version || !is_binding_) adopt(key, version, std::move(stints), now, since_local);
+    if (version >= end.version) adopt(key, version, std::move(stints), now, since_local);
     // Unless this agent has gone on serving the end, some host that the restored plant lacks may have.
     const Micros stops_local = restore_settles_local();
     if (now.local < stops_local && end.served.end_us < now.plant - micros(timers::kPromise))
@@ -160,7 +160,6 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
   std::erase_if(end.ousted,
                 [&](const Ousted& one) { return one.stops_local < now.local - micros(timers::kStintsKeptFor); });
   const std::map<NodeIndex, Micros> losses = losses_between(end.stints, stints);
-  const auto list = now.local < restore_settles_local() ? std::nullopt : std::optional(++adopted_);
   for (auto& [pair, line] : lines_) {
     if (!is_shared(key, pair)) continue;
     tell(line, key);
@@ -170,7 +169,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     const Micros age_us = end.stints.empty() ? now.plant - loss->second - micros(timers::kPromise) : 0;
     const Micros decided_local = std::min(warned_local, now.local - std::max<Micros>(0, age_us));
     end.ousted.push_back(
-        {pair.second, loss->second, silent_by(line, decided_local), lead_of(pair.second, loss->second, stints), list});
+        {pair.second, loss->second, silent_by(line, decided_local), lead_of(pair.second, loss->second, stints)});
   }
   // A restore can take instances from a node that is no longer a host. It gets no answer now, and so falls silent.
   for (const auto& [host, from_us] : losses) {
@@ -178,7 +177,7 @@ bool HostPact::adopt(const Key& key, protocol::StintsVersion version, std::vecto
     if (end.stints.empty() || hosts == hosts_.end() || has(hosts->second.own, host) || has(hosts->second.far, host))
       continue;
     end.ousted.push_back(
-        {host, from_us, silent_by({.promised_local = now.local, .echoed_local = now.local}, now.local), 0, list});
+        {host, from_us, silent_by({.promised_local = now.local, .echoed_local = now.local}, now.local), 0});
   }
   end.stints = std::move(stints);
   return true;
@@ -324,7 +323,7 @@ Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
     const auto follows = [&, far = pair.second](const Stint& one) {
       return one.host == far && one.from_us > end.served.name_us;
     };
-    if (is_binding_ && is_shared(key, pair) && std::ranges::any_of(end.stints, follows))
+    if (is_shared(key, pair) && std::ranges::any_of(end.stints, follows))
       until_local = std::min(until_local, line.echoed_local + micros(timers::kOverdueAfter));
   }
   return until_local;
@@ -333,7 +332,7 @@ Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
 void HostPact::speak(const Moment& now, std::vector<protocol::HostWord>& words) {
   for (auto& [pair, line] : lines_) {
     const bool is_due = line.is_due || (!ends_.empty() && line.sent_local <= now.local - kWordEvery);
-    if (is_due && (is_binding_ || line.far_boot != 0)) words.push_back(word_for(pair, line, now));
+    if (is_due) words.push_back(word_for(pair, line, now));
   }
 }
 
@@ -401,7 +400,7 @@ Micros HostPact::sure_until(const Key& key) const {
 
 Micros HostPact::answered_until(NodeIndex device, Micros informed_local) const {
   const auto hosts = hosts_.find(device);
-  if (!is_binding_ || hosts == hosts_.end()) return kNever;
+  if (hosts == hosts_.end()) return kNever;
   Micros until_local = kNever;
   for (const NodeIndex far : hosts->second.far) {
     const Line& line = lines_.at({hosts->second.own.front(), far});
@@ -414,7 +413,7 @@ Micros HostPact::answered_until(NodeIndex device, Micros informed_local) const {
 bool HostPact::is_contested(const Key& key, Micros name_us, Micros now_local) const {
   const auto found = ends_.find(key);
   return found != ends_.end() && std::ranges::any_of(found->second.ousted, [&](const Ousted& one) {
-           return holds(one) && one.from_us <= name_us && now_local < one.stops_local;
+           return one.from_us <= name_us && now_local < one.stops_local;
          });
 }
 
@@ -428,9 +427,9 @@ bool HostPact::serve(const Key& key, const Instance& instance, const Moment& now
                            : one.lead_us > 0     ? one.lead_us
                                                  : instance.end_us - instance.start_us;
     const Micros earliest_local = instance.start_us - lead_us - (now.plant - now.local);
-    return holds(one) && one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
+    return one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
   };
-  if (is_binding_ && (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others))) return false;
+  if (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others)) return false;
   if (std::ranges::any_of(end.ousted, may_serve_it)) return false;
   if (instance.name_us > end.served.name_us) end.served = instance;
   return true;

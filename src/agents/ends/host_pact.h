@@ -52,13 +52,6 @@ class HostPact {
 
   // By device.
   void set_hosts(std::map<NodeIndex, Hosts> hosts, const Moment& now);
-  // Until then other agents may be of a release that keeps no pact, so nothing is sent and neither rule holds.
-  // Only the wait after a restore does, which needs nothing of them.
-  void bind() { is_binding_ = true; }
-  // The ledger that has given the stints so far is of a cluster without a pact. So its handovers are not waited for.
-  void note_no_pact() {
-    if (!is_binding_) void_lists_ = adopted_;
-  }
   // All news that a controller had by then has come.
   void note_informed(Micros at_local) { informed_local_ = std::max(informed_local_, at_local); }
 
@@ -103,9 +96,8 @@ class HostPact {
   struct Ousted {
     NodeIndex host = 0;
     Micros from_us = 0;
-    Micros stops_local = 0;             // from then on it serves none that it has not told of
-    Micros lead_us = 0;                 // as in Stint::former_lead_us
-    std::optional<std::uint64_t> list;  // the number of the list that has ousted it; none if that came with a restore
+    Micros stops_local = 0;  // from then on it serves none that it has not told of
+    Micros lead_us = 0;      // as in Stint::former_lead_us
   };
   struct Backlog {
     Micros told_local = 0;  // by the far host's clock
@@ -152,9 +144,6 @@ class HostPact {
   // From `warned_local` on, the ledger without these stints has only been one that awaits the repair.
   bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,
              Micros warned_local = kNever);
-  [[nodiscard]] bool holds(const Ousted& ousted) const {
-    return !ousted.list || (is_binding_ && *ousted.list > void_lists_);
-  }
   [[nodiscard]] Micros restore_settles_local() const;
   [[nodiscard]] static Micros silent_by(const Line& line, Micros decided_local);
   static void tell(Line& line, const Key& key);
@@ -165,9 +154,6 @@ class HostPact {
   [[nodiscard]] protocol::HostWord word_for(const Pair& pair, Line& line, const Moment& now);
 
   std::uint64_t boot_;
-  bool is_binding_ = false;
-  std::uint64_t adopted_ = 0;     // counts the lists of stints
-  std::uint64_t void_lists_ = 0;  // so many were decided before the pact
   std::optional<Micros> began_local_;
   Micros informed_local_ = -kNever;
   Micros restored_local_ = -kNever;

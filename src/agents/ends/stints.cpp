@@ -54,7 +54,6 @@ Micros Stints::next_look() const { return pact_.empty() ? kNever : now_.local + 
 void Stints::note_informed(const Informed& order) {
   informed_local_ = order.at;
   pact_.note_informed(order.at);
-  order.has_host_pact ? pact_.bind() : pact_.note_no_pact();
 }
 
 void Stints::report(Report& report) {

@@ -74,14 +74,12 @@ struct InferStints {
 // The agent's controller has answered a heartbeat of that time, by the host's clock.
 struct Informed {
   Micros at = 0;
-  bool has_host_pact = false;  // as in protocol::Table
 };
 
 // What the agent has from its controllers.
 struct Service {
-  bool is_served = false;   // it has installed its table, and a controller passes on what it sends
-  std::uint64_t epoch = 0;  // of the grants that follow; each restore of a backup begins another
-  std::uint32_t feature_version = 0;
+  bool is_served = false;        // it has installed its table, and a controller passes on what it sends
+  std::uint64_t epoch = 0;       // of the grants that follow; each restore of a backup begins another
   bool follows_restore = false;  // this process's first epoch is new to its nodes too
   bool operator==(const Service&) const = default;
 };

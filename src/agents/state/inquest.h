@@ -21,7 +21,6 @@ class Inquest {
   // Reads the answers that have come. None while it goes on, and empty if the states are lost.
   std::optional<StageStates> verdict(const Moment& now);
   // When the keeper last sent states back, as far as the witnesses have told.
-  [[nodiscard]] Micros returned_us() const { return known_.returned_us; }
 
  private:
   struct Summoned {

@@ -85,7 +85,6 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
     head_.newest_grant = 0;
     if (had_states_before) {
       inquest_.emplace(holding, sink_, *questions_, now);
-      places_from_.clear();
     } else {
       // Those of the life before are still needed for its last frames.
       take_over(is_other_life && !inquest_ ? kept_ : StageStates());
@@ -93,11 +92,6 @@ void Keeper::note_grant(const protocol::HoldingView& holding, Micros changed_us,
   }
   const auto recorded = std::ranges::find(holding.state_claims, sink_, &StateClaim::sink);
   if (inquest_ && recorded != holding.state_claims.end()) inquest_->note_endings(recorded->endings);
-  if (inquest_ && !holding.is_held && holding.state_identities.empty() &&
-      is_state_return(*holding.spec, sent_by(sink_))) {
-    const Micros first_us = Cycles(*holding.spec).first_release(holding.grant->release_us, holding.from_us);
-    places_from_[first_us + delay_of(*holding.spec, sent_by(sink_))] = places_in(holding);
-  }
   head_.newest_grant = std::max({head_.newest_grant, holding.id, holding.served_grant});
   save();
 }
@@ -119,7 +113,7 @@ Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& mess
     begin_claim(now);
     save();
   }
-  if (head_.next_claim && service_->feature_version >= kStateRecordsVersion) {
+  if (head_.next_claim) {
     if (now.local >= next_claim_local_) {
       next_claim_local_ = now.local + protocol::kAskWitnessEvery;
       messages.push_back(claim_);
@@ -129,10 +123,7 @@ Micros Keeper::inquire(const Moment& now, std::vector<protocol::Testimony>& mess
   if (!inquest_) return kNever;
   std::optional<StageStates> states = inquest_->verdict(now);
   if (!states) return now.plant + protocol::kAskWitnessEvery;
-  const auto later = places_from_.upper_bound(inquest_->returned_us());
   take_over(std::move(*states));
-  if (later != places_from_.begin() && service_->feature_version < kStateRecordsVersion)
-    head_.places = std::prev(later)->second;
   save();
   return kNever;
 }
@@ -203,16 +194,15 @@ void Keeper::recount_cycles(const Spec& spec, Micros release_us) {
   }
 }
 
-// Until the upgrade is finished the ledger names no states, and each spec's keys go by its stages' positions. A timed
-// change that release 0.5.0 has admitted may list them in another order, so the states then change keys here.
+// A shelf has places if release 0.6.0 saved it while the ledger named no states. Each key is then that of a position
+// in one spec, and a spec of a change may list its stages in another order, so the states change keys here.
 void Keeper::follow_stages(const protocol::HoldingView& holding) {
-  const bool goes_by_position = service_->feature_version != 0 && service_->feature_version < kStateRecordsVersion;
-  if ((!goes_by_position && !head_.places) || holding.stateful_since_us != head_.life) return;
+  if (!head_.places || holding.stateful_since_us != head_.life) return;
   StateNames places = places_in(holding);
   const bool is_new = places != head_.places;
-  if (is_new && head_.places) move_states_to(places);
-  // An abort may take them back after the upgrade.
-  head_.places = goes_by_position || holding.is_candidate ? std::optional(std::move(places)) : std::nullopt;
+  if (is_new) move_states_to(places);
+  // An abort may take them back.
+  head_.places = holding.is_candidate ? std::optional(std::move(places)) : std::nullopt;
   if (is_new) save();
 }
 
@@ -274,7 +264,7 @@ std::optional<Recollection> Keeper::notice_of(const StageStates& states, Micros 
     }
   }
   const bool has_news = !notice.chosen.empty() || !notice.endings.empty();
-  return has_news && service_->feature_version >= kStateRecordsVersion ? std::optional(notice) : std::nullopt;
+  return has_news ? std::optional(notice) : std::nullopt;
 }
 
 void Keeper::note_ending(const StageState& state, Micros instance_us) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "frames/host.h"
@@ -79,7 +78,7 @@ class Keeper {
     std::optional<std::int64_t> next_claim;  // that it has asked for, and that the ledger may have by now
     std::optional<LastReturn> last_return;
     std::vector<StateEnding> unrecorded;  // of which the ledger has yet to hear
-    std::optional<StateNames> places;     // during an upgrade: the last spec's stages, with their keys as identities
+    std::optional<StateNames> places;     // see follow_stages: the last spec's stages, with their keys as identities
     StateNames parked;                    // and the stages of earlier specs whose states it still has
     TAGS(untold_reset_us = 1, life = 2, newest_grant = 3, claim = 4, epoch = 5, last_return = 6, first_untold_us = 7,
          next_claim = 8, unrecorded = 9, places = 10, parked = 11);
@@ -115,8 +114,7 @@ class Keeper {
   StageStates kept_;
   std::optional<Known> known_;
   std::optional<Inquest> inquest_;
-  std::map<Micros, StateNames> places_from_;  // of the specs that it has seen meanwhile, by their first returns
-  protocol::Testimony claim_;                 // that asks for `next_claim`
+  protocol::Testimony claim_;  // that asks for `next_claim`
   Micros next_claim_local_ = 0;
   Micros next_due_us_ = -kNever;
   Micros last_turn_due_us_ = -kNever;  // the latest deadline of a frame for which it has sent states back

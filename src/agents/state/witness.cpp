@@ -170,8 +170,7 @@ void Witness::begin_anew(const Moment& now) {
 void Witness::note(Key key, Recollection seen, bool is_trial) {
   if (memory_.size() >= kMostChains && !memory_.contains(key)) make_room();
   auto& [latest, set_aside] = memory_[key];
-  // An older keeper tells of no ending.
-  if (is_trial && feature_version_ >= kStateRecordsVersion) {
+  if (is_trial) {
     if (set_aside.empty() || leaves_a_state_out(seen, latest)) set_aside_too(set_aside, latest);
   } else if (seen.returned_us >= latest.returned_us) {
     set_aside.clear();

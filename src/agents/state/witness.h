@@ -51,9 +51,8 @@ class Witness {
 
   // Answers leave at a pace that a management link can bear beside its heartbeats. A repeated question gets only one.
   void ask(const protocol::Testimony& question);
-  // An answer is an encoded Recollection. From feature version 5 on, those that a trial has set aside may follow it.
+  // An answer is an encoded Recollection. Those that a trial has set aside may follow it.
   void answer(const Moment& now, std::vector<protocol::Testimony>& answers);
-  void set_feature_version(std::uint32_t version) { feature_version_ = version; }
   [[nodiscard]] Micros next_answer_local() const { return asked_.empty() ? kNever : next_answer_local_; }
 
  private:
@@ -71,7 +70,6 @@ class Witness {
   std::deque<protocol::Testimony> asked_;
   Micros next_answer_local_ = 0;
   Micros began_local_ = 0;
-  std::uint32_t feature_version_ = 0;
   Micros forgotten_us_ = -kNever;  // the newest return that has had to make room
 };
 

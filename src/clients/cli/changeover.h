@@ -220,7 +220,6 @@ class Changeover {
   bool has_mentioned_ends_ = false;
   bool is_pruning_ = false;
   bool has_pruned_for_good_ = false;  // together with simulated successors that had yet to run
-  bool takes_conditions_ = true;      // until a cluster that has yet to be upgraded says otherwise
   std::size_t looks_ = 0;             // how often it has read statuses since it began to send
   Patience patience_;
   Micros end_us_ = 0;

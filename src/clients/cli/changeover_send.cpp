@@ -61,7 +61,7 @@ client::Response Changeover::call(client::Changes changes, std::span<Item* const
     return client_.call({"POST", dry_run_ ? "/v1/changeovers?dry_run=true" : "/v1/changeovers", body});
   };
   const auto as_it_is = [&] { return client::write_changeover(changes, *plant_); };
-  if (!changes.atomic || !takes_conditions_) return post(as_it_is());
+  if (!changes.atomic) return post(as_it_is());
   client::Changes guarded = changes;
   guarded.if_chains = std::move(extras.if_chains);
   const bool is_large = as_it_is().size() > kMostBytes;
@@ -82,14 +82,7 @@ client::Response Changeover::call(client::Changes changes, std::span<Item* const
     for (client::Change& change : guarded.list) change.grants.clear();
     response = post(client::write_changeover(guarded, *plant_));
   }
-  if (response.status == 200 || guarded.if_chains.empty()) return response;
-  const json::value refusal = client::ApiError(response).body();
-  if (text_of(refusal, "reason") != "not_upgraded" && !(response.status == 400 && is_unmet_condition(refusal)))
-    return response;
-  takes_conditions_ = false;
-  // The prune has to look at its successors itself.
-  if (is_pruning_) return {412, json_text({{"reason", "stale_revision"}, {"message", ""}, {"field", "if_chains"}})};
-  return post(as_it_is());
+  return response;
 }
 
 void Changeover::send(std::span<Item* const> items, bool atomic, Extras extras) {

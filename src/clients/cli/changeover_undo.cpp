@@ -100,7 +100,7 @@ boost::json::array entries_at_start_of(client::Client& client, const boost::json
 
 // A status shows the newest spec, which in an open change may never have run. An undo goes back to
 // before a change that its changeover corrects, and leaves one alone that it only repeats.
-void Changeover::read_committed() try {
+void Changeover::read_committed() {
   std::vector<Item*> items;
   std::vector<std::string> ids;
   for (Item& item : items_) {
@@ -118,8 +118,6 @@ void Changeover::read_committed() try {
   for (std::size_t index = 0; index < items.size(); ++index)
     items[index]->ran = items[index]->committed = std::move(statuses[index]);
   for (const ChangeId change : corrected_changes()) read_interrupted(change, items);
-} catch (const client::ApiError& error) {
-  if (error.status() != 400) throw;  // from a controller before 0.6.0
 }
 
 // An undo holds what its changeover has done, and not what it has asked. So a correction that is refused is none.

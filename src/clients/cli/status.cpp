@@ -51,19 +51,6 @@ json::array problems_in(const json::value& view) {
   return problems;
 }
 
-// A controller of the earlier release sees no upgrade, even if it leads.
-void add_unfinished_upgrade(json::value& best, const json::array& views) {
-  const auto is_upgrade = [](const json::value& problem) { return text_of(problem, "kind") == "upgrade_unfinished"; };
-  if (field_of(best, "attention").is_null() || std::ranges::any_of(list_of(best, "attention"), is_upgrade)) return;
-  for (const json::value& view : views) {
-    const json::array& attention = list_of(view, "attention");
-    const auto* const found = std::ranges::find_if(attention, is_upgrade);
-    if (found != attention.end() &&
-        client::integer_of(view, "feature_version") >= client::integer_of(best, "feature_version"))
-      return best.at("attention").as_array().push_back(*found);
-  }
-}
-
 void print_plant(const json::value& view, const Target& target) {
   if (field_of(view, "plant").is_null()) return;
   const json::value& chains = field_of(view, "chains");
@@ -177,7 +164,6 @@ int status(const Arguments& arguments) {
         json::object{{"url", url}, {"index", field_of(view, "self")}, {"role", role}, {"note", note}});
     table.add({answers ? text_of(view, "self") : "-", url, role, text_of(view, "revision"), note});
   }
-  add_unfinished_upgrade(best, views);
   json::array problems = problems_in(best);
   for (const json::value& endpoint : endpoints) {
     if (problems.empty() && text_of(endpoint, "role") == "no answer")

@@ -49,8 +49,7 @@ PlantPtr fetch_plant(Client& client) {
 }
 
 json::value get_plant_with_removed(Client& client) {
-  Response response = client.call({.target = "/v1/plant?removed=true"});
-  if (response.status == 400) response = client.call({.target = "/v1/plant"});  // from a controller before 0.4.0
+  const Response response = client.call({.target = "/v1/plant?removed=true"});
   if (response.status != 200) throw ApiError(response);
   return format::parse_json(response.body);
 }

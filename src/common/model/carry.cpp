@@ -46,11 +46,9 @@ std::int64_t carry_load(std::int64_t bytes, std::int32_t period_us) {
   return ceil_div(8 * (bytes + kCarryBytesForAMessage) * kSecond, std::max(period_us, 1));
 }
 
-std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes,
-                        std::uint32_t feature_version) {
+std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes) {
   const std::int64_t mean = carry_load(bytes, grant.period_us);
-  const std::int64_t headers = feature_version >= kCountsHeadersFrom ? kPacketHeaders : 0;
-  const std::int64_t packets = ceil_div(bytes, plant.layout().packets.mtu - headers);
+  const std::int64_t packets = ceil_div(bytes, plant.layout().packets.mtu - kPacketHeaders);
   if (!grant.hops[hop].is_paced() || packets <= 1) return mean;
   const Segment segment = segment_at(grant.hops, hop);
   if (plant.is_hosted(segment.sender(plant)) || plant.is_hosted(segment.receiver(plant))) return mean;
@@ -67,8 +65,7 @@ std::string describe_carry(const Node& node, std::int64_t load) {
                      carry_limit(node) / kMegabit, node.carry_mbps ? "" : " by default");
 }
 
-void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, std::int32_t sign, CarryLoads& loads,
-                     std::uint32_t feature_version) {
+void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, std::int32_t sign, CarryLoads& loads) {
   // The link, the message, the period, the phase, the first slot and the pacer.
   using Sending = std::tuple<ResourceIndex, Message, std::int32_t, std::int32_t, std::int32_t, std::uint16_t>;
   absl::flat_hash_map<Sending, std::int64_t> sendings;
@@ -79,7 +76,7 @@ void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, s
       if (hop.is_job() || hop.runs().empty()) continue;
       std::int64_t& load = sendings[{hop.resource, hop.message, grant->period_us, grant->release_us,
                                      hop.runs().front().first, hop.hop->pacer}];
-      load = std::max(load, carry_load(plant, *grant, hop.index, bytes_of(*grant, hops, hop.message), feature_version));
+      load = std::max(load, carry_load(plant, *grant, hop.index, bytes_of(*grant, hops, hop.message)));
     }
   }
   for (const auto& [sending, load] : sendings) {

@@ -10,7 +10,6 @@
 #include <span>
 #include <string>
 
-#include "model/feature_version.h"
 #include "model/grant.h"
 
 namespace hollowmere {
@@ -22,16 +21,12 @@ inline constexpr std::int64_t kCarryBytesForAMessage = 32'768;
 // Sealing or opening a paced parcel, and its own call to the kernel, take about as long as so many further bytes would.
 inline constexpr std::int64_t kCarryBytesForAParcel = 2'048;
 
-// Below this feature version, a message's packets are counted as if they had no headers.
-inline constexpr std::uint32_t kCountsHeadersFrom = 5;
-
 std::int64_t carry_limit(const Node& node);
 // The load of one message in each period, on its sender and again on its receiver.
 std::int64_t carry_load(std::int64_t bytes, std::int32_t period_us);
 // The load of a message that passes the grant's hop. One that is paced from one agent to another in several packets
 // must get through within its run, however short a part of the period that is, and goes as many small parcels.
-std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes,
-                        std::uint32_t feature_version = kSupportedFeatureVersion);
+std::int64_t carry_load(const Plant& plant, const Grant& grant, HopIndex hop, std::int64_t bytes);
 // For a person, such as "3100 Mbit/s of real frames, and its carry_mbps is 2500 by default".
 std::string describe_carry(const Node& node, std::int64_t load);
 
@@ -43,8 +38,7 @@ using CarryLoads = absl::flat_hash_map<NodeIndex, std::int64_t>;
 
 // Adds the loads of one chain's grants and fallbacks with a sign of 1, and takes them away with -1. A fallback counts
 // in full, so it can always take over. What several grants send in the same slots of a link is sent once.
-void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, std::int32_t sign, CarryLoads& loads,
-                     std::uint32_t feature_version = kSupportedFeatureVersion);
+void add_carry_loads(const Plant& plant, std::span<const Grant* const> grants, std::int32_t sign, CarryLoads& loads);
 
 // The agent at an end of the link that has more load than its limit, if the link joins two agents.
 std::optional<NodeIndex> overloaded_end(const Plant& plant, const CarryLoads& loads, ResourceIndex link);

@@ -55,14 +55,7 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
 
 }  // namespace
 
-Occupancy::Occupancy(PlantPtr plant, std::uint32_t feature_version)
-    : feature_version_(feature_version), queues_(*plant) {
-  set_plant(std::move(plant));
-}
-
-void Occupancy::set_feature_version(std::uint32_t version) {
-  if (std::exchange(feature_version_, version) != version) set_plant(plant_);
-}
+Occupancy::Occupancy(PlantPtr plant) : queues_(*plant) { set_plant(std::move(plant)); }
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
@@ -77,7 +70,7 @@ void Occupancy::set_plant(PlantPtr plant) {
 
 // The loads that count at all times, and not slot by slot. A chain's grants share them, so they are added together.
 void Occupancy::add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign) {
-  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_, feature_version_);
+  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_);
   if (!plant_->has_segments()) return;
   for (const PortDraw& draw : port_draws_of(*plant_, pointers_to(chain))) queues_.add(draw, sign);
 }

@@ -24,12 +24,10 @@ namespace hollowmere {
 // the reserve, which the amounts include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
-  // The ledger books by its cluster's feature version. Planners go by the newest, in which no grant books less.
-  explicit Occupancy(PlantPtr plant, std::uint32_t feature_version = kSupportedFeatureVersion);
+  explicit Occupancy(PlantPtr plant);
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
-  void set_feature_version(std::uint32_t version);
 
   // Books even past the capacity, and says whether all that it added is within it.
   // A fallback needs less beside its chain's grants, so those come first.
@@ -94,7 +92,6 @@ class Occupancy {
   [[nodiscard]] bool has_memory(NodeIndex node) const;
 
   PlantPtr plant_;
-  std::uint32_t feature_version_;
   std::vector<Row> rows_;
   absl::flat_hash_map<ChainKey, absl::InlinedVector<GrantPtr, 1>> by_chain_;
   absl::flat_hash_map<NodeIndex, Batches> batches_;

@@ -35,13 +35,13 @@ enum class Reason : std::uint8_t {
   already_timed,    // 409: the chain has a change that is set for another time
   too_late,         // 409: a timed change cannot be prepared, or cancelled, in the time that is left
   no_result,        // 409: the new spec gave no good result, so the chain has gone back to the old one
-  not_upgraded,     // 409: it needs a release that some controller or agent does not run yet
+  not_upgraded,     // 409: only in answers that an earlier release has stored
   undone,           // 409: it was made, and taken back since another chain of its changeover failed its trial
   change_open,      // 409: the chain is in an open change, which the request does not replace as a whole
   cancelled,        // 409: why a change was aborted
   superseded,       // 409: likewise, by a newer change or by a retire
   out_of_step,      // 409: the change is in no state to be committed, or to be cancelled
-  needs_interrupt,  // 409: a state would begin anew, or frames be lost for it; only from feature version 5 on
+  needs_interrupt,  // 409: a state would begin anew, or frames be lost for it
 };
 
 std::string_view name_of(Reason reason);

@@ -10,9 +10,6 @@
 
 namespace hollowmere {
 
-// The feature version from which the ledger records claims and names.
-inline constexpr std::uint32_t kStateRecordsVersion = 5;
-
 // An edge node on which a grant has had a stage with state, and the sink that keeps that state.
 struct StateWitness {
   NodeIndex sink = 0;

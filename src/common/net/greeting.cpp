@@ -10,7 +10,7 @@ namespace hollowmere::net {
 namespace {
 
 constexpr std::string_view kMagic = "HMR";
-constexpr char kVersion = 4;
+constexpr char kVersion = 5;
 enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kRankAt, kNonceAt };
 
 }  // namespace

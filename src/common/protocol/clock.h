@@ -31,8 +31,6 @@ struct TimeMark {
   // How often it is saved, and how far its machine can have got beyond it, with a slow disk.
   static constexpr Micros kEvery = 5 * kSecond;
   static constexpr Micros kMostBehind = 2 * kEvery;
-  // The feature version from which it is saved.
-  static constexpr std::uint32_t kVersion = 5;
 
   std::uint64_t cluster = 0;  // whose time it is
   Micros plant_us = 0;

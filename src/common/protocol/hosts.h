@@ -1,7 +1,6 @@
 #pragma once
 
-// What the hosts of one device say to each other, so that only one of them serves it (ends/host_pact.h). Agents send
-// this only once the cluster has reached kHostPactVersion.
+// What the hosts of one device say to each other, so that only one of them serves it (ends/host_pact.h).
 
 #include <cstdint>
 #include <optional>
@@ -13,7 +12,6 @@
 
 namespace hollowmere::protocol {
 
-inline constexpr std::uint32_t kHostPactVersion = 5;
 // Stands for a host that an agent's plant lacks.
 inline constexpr NodeIndex kUnknownHost = UINT32_MAX;
 

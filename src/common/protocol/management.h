@@ -24,7 +24,7 @@
 
 namespace hollowmere::protocol {
 
-inline constexpr std::uint32_t kVersion = 4;
+inline constexpr std::uint32_t kVersion = 5;
 
 // The first message on each connection.
 struct Hello {
@@ -134,9 +134,8 @@ enum class Offer : std::uint8_t {
 
 struct Ack {
   Offer offer = Offer::none;
-  std::optional<Clock> clock;         // with any offer
-  std::uint32_t feature_version = 0;  // the cluster's, with any offer
-  TAGS(offer = 1, clock = 2, feature_version = 3);
+  std::optional<Clock> clock;  // with any offer
+  TAGS(offer = 1, clock = 2);
 };
 
 // What came before it on this connection, other than an Ack, belongs to an earlier subscription.
@@ -338,9 +337,8 @@ struct Table {
   std::vector<GrantId> kept;    // further grants, which have not changed since its Bookmark
   std::vector<SetStints> stints;
   std::vector<HostRoute> host_routes;
-  bool has_host_pact = false;  // the cluster has reached kHostPactVersion
   TAGS(epoch = 1, revision = 2, at_us = 3, grants = 4, duties = 5, ended = 6, probes = 7, kept = 8, stints = 9,
-       host_routes = 60, has_host_pact = 61);
+       host_routes = 60);
 };
 
 struct AskTallies {

@@ -9,9 +9,6 @@
 
 namespace hollowmere::protocol {
 
-// An agent of an earlier version drops the proof from a report that it passes on.
-inline constexpr std::uint32_t kRelayProofVersion = 5;
-
 // As controllers keep it, and tell it to each other.
 struct NodesRelayKey {
   NodeIndex node = 0;

@@ -17,7 +17,6 @@ using ledger::CommitResult;
 using ledger::Decide;
 using ledger::Put;
 
-constexpr std::uint32_t kFirstWithWholeClaims = 5;  // feature version
 constexpr std::size_t kStartsAtOnce = 512;
 // With more requests here than this, the other controllers probably have some too.
 constexpr std::size_t kCrowd = 4;
@@ -43,12 +42,6 @@ std::size_t count_puts(const Decide& decide) { return std::ranges::count_if(deci
 
 Queue::Kind kind_of(const Write& write, std::size_t puts) {
   return write.bulk ? Queue::bulk : puts > 0 ? Queue::with_puts : Queue::without_puts;
-}
-
-bool has_chain_conditions(const Pending& pending) {
-  const Decide* decide =
-      pending.request ? &pending.request->decide : std::get_if<Decide>(&pending.write.command.action);
-  return decide != nullptr && !decide->if_chains.empty();
 }
 
 // Its own moves have taken the ledger past the revision that it named.
@@ -120,12 +113,7 @@ void Admissions::start(Iterator entry) {
   auto& [id, pending] = *entry;
   if (!pending.planned && pending.write.client_left && *pending.write.client_left)
     return finish(entry, {make_refusal(Reason::busy, "the client closed its connection while the request waited")});
-  if (Write& write = pending.write;
-      write.whole_claim && context_.ledger().tables().feature_version >= kFirstWithWholeClaims)
-    write.former_claim = std::exchange(write.command.claim, std::exchange(write.whole_claim, std::nullopt));
   if (pending.write.objection) return refuse(entry, pending.write.objection);
-  if (has_chain_conditions(pending) && context_.ledger().tables().feature_version < ledger::kFirstWithChainConditions)
-    return refuse(entry, make_refusal(Reason::not_upgraded, "if_chains: needs the upgrade to be finished"));
   if (waits_for_moves(pending) || waits_for_change(pending)) return defer(entry);
   if (pending.request) return plan(entry);
   if (!pending.moved.empty())

@@ -27,8 +27,7 @@ bool is_at_rest(const ledger::Ledger& ledger, const Chain& chain, Micros plant_n
 
 std::optional<Write> LateCopies::next(const ledger::Ledger& ledger, Micros plant_now) {
   const ledger::Tables& tables = ledger.tables();
-  if (!has_work_ || is_asking_ || plant_now < next_look_us_ || tables.feature_version < kStateRecordsVersion)
-    return std::nullopt;
+  if (!has_work_ || is_asking_ || plant_now < next_look_us_) return std::nullopt;
   next_look_us_ = plant_now + kLookEvery;
   if (std::exchange(plant_version_, tables.plant_version) != tables.plant_version) tried_us_.clear();
   has_work_ = false;

@@ -379,8 +379,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     }
     put->refusal.reset();
     put->seen_generation = request.present.back() ? request.present.back()->generation : 0;
-    put->saw_it_displaced = request.present.back() && request.present.back()->state == State::displaced &&
-                            tables.feature_version >= ledger::kChangesKeepEvidence;
+    put->saw_it_displaced = request.present.back() && request.present.back()->state == State::displaced;
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }

@@ -44,10 +44,9 @@ struct Write {
   PlantPtr read_against;
   // May be null. It is the answer, and nothing is done, unless the write's key has been decided before.
   RefusalPtr objection;
-  // The command's claim knows the request as release 0.5.0 did, which left some fields out. This one has all of them,
-  // and takes its place from feature version 5 on.
-  std::optional<ledger::Claim> whole_claim;
-  std::optional<ledger::Claim> former_claim;   // then tried second, since the key may have been stored earlier
+  // The request as release 0.5.0 knew it, which left some fields out. It is tried after the command's claim, since the
+  // key may have been stored by that release.
+  std::optional<ledger::Claim> former_claim;
   std::shared_ptr<const ChosenProbes> probes;  // may be null; those of a SetPlant's plant
 };
 

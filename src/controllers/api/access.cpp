@@ -49,17 +49,6 @@ void change(Call& call, decltype(ledger::Command::action) action, const std::str
   });
 }
 
-// A leader of release 0.5.0 takes the confirmation for a repeat, and changes nothing.
-void answer_confirmation(Call& call, const std::string& name, Revision revision) {
-  call.with_ledger([name, revision](Call& call, const ledger::View& view) {
-    const auto& tokens = view->access->tokens;
-    const auto found = std::ranges::find(tokens, name, &ledger::Token::name);
-    if (found != tokens.end() && is_suspended(*found))
-      return call.refuse(Reason::not_upgraded, "only an upgraded leader can confirm a token", view->revision);
-    call.answer(json([&](Object& out) { out.add("revision", revision); }));
-  });
-}
-
 // The valid keys with which agents last registered their nodes, and that are not connected.
 std::map<ledger::ShortKey, std::vector<std::string>> absent_keys(const ledger::Tables& tables,
                                                                  const std::vector<net::Certificate>& connected) {
@@ -104,9 +93,7 @@ void confirm_token(Call& call) {
     const auto found = std::ranges::find(access->tokens, name, &ledger::Token::name);
     if (found == access->tokens.end())
       return call.refuse(Reason::not_found, "there is no token " + name, reply.revision);
-    const auto describe = [&] { return "confirm token " + name; };
-    call.ask(unconditional_options(call).write(ledger::CreateToken{suspended(*found)}, describe),
-             [name](Call& call, controller::Reply& reply) { answer_confirmation(call, name, reply.revision); });
+    change(call, ledger::CreateToken{suspended(*found)}, "confirm token " + name);
   });
 }
 

@@ -15,7 +15,6 @@
 #include "api/timed.h"
 #include "api/timings.h"
 #include "base/wall_clock.h"
-#include "ledger/features.h"
 #include "ledger/suspension.h"
 #include "model/waits.h"
 
@@ -143,16 +142,6 @@ void judge_changes(std::vector<Problem>& problems, const ledger::Tables& tables,
     }
   }
   problems.insert(problems.end(), {failing, untested, not_ready});
-}
-
-void judge_upgrade(std::vector<Problem>& problems, const controller::Cluster& cluster, const ledger::Tables& tables) {
-  const bool is_unfinished = tables.feature_version < kSupportedFeatureVersion;
-  problems.push_back({"cluster", "upgrade_unfinished", false,
-                      "the upgrade is not finished: a controller or an agent is not known to run this release",
-                      is_unfinished ? 1U : 0U});
-  Problem old{"node", "not_upgraded", false, "with an agent that is not upgraded, or not heard"};
-  for (const NodeIndex node : cluster.not_upgraded) old.add(tables.plant->nodes()[node].id);
-  problems.push_back(std::move(old));
 }
 
 void judge_set_times(std::vector<Problem>& problems, const ledger::Tables& tables, const Census& census,
@@ -334,7 +323,6 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
     judge_parts(problems, *reply.view);
     judge_ways(problems, *reply.view);
     judge_programs(problems, *reply.view, census.of_note);
-    judge_upgrade(problems, *reply.cluster, *reply.view);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
     judge_timings(problems, reply, census);
     judge_agents(problems, *reply.cluster, *reply.view->plant);

@@ -208,8 +208,8 @@ void answer_whole(Call& call, controller::Reply& reply, const std::vector<ledger
   if (!reply.changes.empty()) Object::reopen(response.body).add("change_id", reply.changes.front());
   const auto fault = std::ranges::find_if(reply.results, [](const auto& result) { return result.refusal != nullptr; });
   const Reason reason = reply.refusal->reason;
-  const bool of_the_whole = ledger_moved || reason == Reason::key_reused || reason == Reason::not_upgraded ||
-                            response.status == 400 || response.status >= 429;
+  const bool of_the_whole =
+      ledger_moved || reason == Reason::key_reused || response.status == 400 || response.status >= 429;
   if (fault != reply.results.end() && !of_the_whole) {
     const std::size_t index = fault - reply.results.begin();
     Object::reopen(response.body).add("change", index).add("id", id_of(steps.at(index)));

@@ -132,7 +132,7 @@ void set_mode(Call& call, const WriteOptions& options) {
     const auto describe = [&](const std::string& parts) { return fmt::format("mode {} {}", name_of(set.mode), parts); };
     controller::Write write = options.write(
         set, [&] { return describe(body.find("zones") ? as_named(body) : fmt::to_string(fmt::join(set.parts, ","))); });
-    if (write.whole_claim) write.whole_claim = options.with_details(options.claim(describe(as_named(body))));
+    if (write.command.claim) write.command.claim = options.with_details(options.claim(describe(as_named(body))));
     call.ask(std::move(write), [parts = set.parts](Call& call, controller::Reply& /*reply*/) {
       call.with_ledger([parts](Call& call, const ledger::View& view) { answer_progress(call, *view, parts, true); });
     });

@@ -151,13 +151,10 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   // sorted them, but left each stall its number, and so another profile. Today's form of a plant with stalls has a
   // mark, so that those two forms of another plant cannot match it.
   [[nodiscard]] std::string canonical() const {
-    constexpr std::uint32_t kFirstWithStalls = 5;  // feature version
     if (std::string as_given = describe(wanted_); first_use_ == options_.claim(as_given)) return as_given;
     std::string former = describe(with_sorted_profiles(wanted_, false));
     const auto has_stall = [](const Node& node) { return node.stall.has_value(); };
-    if (view_->feature_version < kFirstWithStalls || std::ranges::none_of(wanted_.nodes, has_stall) ||
-        first_use_ == options_.claim(former))
-      return former;
+    if (std::ranges::none_of(wanted_.nodes, has_stall) || first_use_ == options_.claim(former)) return former;
     return describe(with_sorted_profiles(wanted_, true)) + "with stalls\n";
   }
 

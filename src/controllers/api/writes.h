@@ -19,8 +19,8 @@ struct WriteOptions {
     controller::Write write{{std::move(action)}, dry_run, wait_running && !dry_run};
     write.make_room = make_room;
     if (!key || dry_run) return write;
-    write.command.claim = claim(canonical());
-    write.whole_claim = with_details(*write.command.claim);
+    write.former_claim = claim(canonical());
+    write.command.claim = with_details(*write.former_claim);
     return write;
   }
   // There must be a key.

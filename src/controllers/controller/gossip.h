@@ -24,8 +24,6 @@ struct Proposal {
   TAGS(term = 1, batch = 2);
 };
 
-inline constexpr std::uint32_t kChosenProbesVersion = 5;
-
 using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint, ChosenProbes>;
 
 struct Envelope {

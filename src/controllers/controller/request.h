@@ -66,7 +66,6 @@ struct Cluster {
   std::size_t waiting = 0;                  // requests in progress here
   Counters counters;
   std::vector<protocol::TimingsPtr> timings;  // of the agents that are connected here; only with the view
-  std::vector<NodeIndex> not_upgraded;        // nodes whose agents hold the feature version back
   std::optional<std::size_t> awaited_agents;  // while it waits for them to connect after its start
 };
 

@@ -109,7 +109,6 @@ Briefing finish_table(const ledger::Tables& tables, Draft draft) {
   for (protocol::SetStints& news : table.stints)
     std::tie(news.at_us, news.revision) = std::tie(table.at_us, table.revision);
   table.host_routes = host_routes_at(*tables.plant, draft.recipient->hosted);
-  table.has_host_pact = tables.feature_version >= protocol::kHostPactVersion;
   for (const protocol::HostRoute& route : table.host_routes) draft.briefing.far_ends.push_back(route.far);
   // In the order in which a subscriber would have got them.
   std::ranges::stable_sort(draft.to_send, {}, [](const auto& one) { return one.first->revision; });

@@ -52,7 +52,6 @@ bool say_the_same(const Testimony& a, const Testimony& b) {
 }  // namespace
 
 bool is_own_word(const Plant& plant, const LinkReport& report) {
-  // A controller of release 0.5.0 relays heartbeats without checking their indexes.
   if (report.link >= plant.links().size() || (report.way && report.way->last >= plant.resource_bound())) return false;
   if (!plant.has_part(link_part(report.link))) return false;
   if (report.way &&
@@ -148,7 +147,7 @@ void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now
   const auto known = std::ranges::find_if(last.relayed, is_alike);
   if (known != last.relayed.end() && known->at_us >= report.at_us) return;
   const protocol::RelayKey* key = relay_keys_.of(report.witness);
-  if (demands_proofs_ && (key == nullptr || report.proof != proof_of(report, *key))) return;
+  if (key == nullptr || report.proof != proof_of(report, *key)) return;
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
     return is_alike(old) || now - plant_time(old.at_us) >= timers::kLease;
   });

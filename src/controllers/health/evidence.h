@@ -63,8 +63,6 @@ class Evidence {
   void forget();
   [[nodiscard]] RelayKeys& relay_keys() { return relay_keys_; }
   [[nodiscard]] const RelayKeys& relay_keys() const { return relay_keys_; }
-  // Until all agents make proofs and pass them on, a relayed report is taken on trust.
-  void demand_proofs(bool of_all) { demands_proofs_ = of_all; }
 
   // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
@@ -137,7 +135,6 @@ class Evidence {
   std::vector<Duration> ended_silences_;
   Testimony nothing_;
   RelayKeys relay_keys_;
-  bool demands_proofs_ = false;
 };
 
 }  // namespace hollowmere::health

@@ -151,8 +151,8 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
 // The immediate candidate has other sinks, and its sources have yet to say where they switch.
 bool may_serve_former_sinks(const Tables& tables, const Draft& chain) {
   const Candidate& candidate = *chain.immediate;
-  if (tables.feature_version < kChangesKeepEvidence || !candidate.version || candidate.at || candidate.overlaps ||
-      candidate.from_us == 0 || has_confirmed(tables, chain))
+  if (!candidate.version || candidate.at || candidate.overlaps || candidate.from_us == 0 ||
+      has_confirmed(tables, chain))
     return false;
   const Spec& old = *chain.committed.spec;
   const Spec& next = *candidate.version->spec;

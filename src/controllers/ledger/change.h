@@ -24,10 +24,6 @@ inline constexpr Micros kLeastNotice = kSecond;
 // a working line back hours later.
 inline constexpr Micros kAbortWithin = 60 * kSecond;
 
-inline constexpr std::uint32_t kChangesKnowWhoLeft = 5;  // from this feature version on
-// From this one on, a status keeps what has not answered or paused, and more of the ended changes are kept.
-inline constexpr std::uint32_t kChangesKeepEvidence = 5;
-
 struct Change {
   ChangeId id = 0;
   ChangeState state = ChangeState::preparing;

@@ -77,8 +77,10 @@ void ChangeStore::remember(Tables& tables, const ChangePtr& change) {
   const std::size_t kind = is_notable(*change) ? 1 : 0;
   SharedVector<ChangePtr>& ended = tables.ended_changes[kind];
   ended.push_back(change);
+  // Each controller works this out by itself, so a stored log must be replayed by the rule of its own version.
+  constexpr std::uint32_t kKeepsMoreFrom = 5;
   const auto most_named = [&] {
-    return tables.feature_version >= kChangesKeepEvidence && ended.size() <= kRecent ? kMostNamedByRecent : kMostNamed;
+    return tables.feature_version >= kKeepsMoreFrom && ended.size() <= kRecent ? kMostNamedByRecent : kMostNamed;
   };
   for (named_[kind] += change->chains.size(); named_[kind] > most_named() && ended.size() > 1; ended.pop_front())
     named_[kind] -= ended[ended.begin_position()]->chains.size();

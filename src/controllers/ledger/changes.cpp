@@ -86,7 +86,7 @@ ChangePtr Ledger::take_step(const Change& change, Event event) {
   if (next->state != change.state) next->changed_wall_us = stamp_.wall_us;
   const bool is_by_hand =
       event.kind == Event::commit || (event.kind == Event::cancel && event.why->reason == Reason::cancelled);
-  if (is_by_hand && tables_.feature_version >= kChangesKeepEvidence) next->decided = stamp_;
+  if (is_by_hand) next->decided = stamp_;
   if (next->state >= ChangeState::committed && change.id != being_made_) {
     // No abort takes back what an interrupting change has put in place of the old specs, so those chains leave it.
     const bool keeps_specs = change.interrupts && change.state < ChangeState::committed &&
@@ -167,9 +167,7 @@ void Ledger::overtake(const ChainPtr& chain, ChangeId timed) {
   // A change with no way back cannot be aborted. So only this chain leaves it, with the spec that has the frames.
   Draft draft(*chain);
   const bool has_taken_over = own->version && own->has_switched;
-  if ((has_taken_over || own->kind == Candidate::interruption) && !own->is_proven &&
-      tables_.feature_version >= kChangesKeepEvidence)
-    draft.timed->overtaken = own->change;
+  if ((has_taken_over || own->kind == Candidate::interruption) && !own->is_proven) draft.timed->overtaken = own->change;
   has_taken_over ? commit(tables_, draft) : withdraw(tables_, draft, draft.immediate);
   publish(chain, std::move(draft));
 }

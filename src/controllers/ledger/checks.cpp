@@ -167,7 +167,7 @@ Checklist checklist_for(const Tables& tables, const Version& committed, const Ve
     Answer answer = answer_of(*tables.plant, version, check, entry);
     if (&committed != &version) answer = std::max(answer, answer_before(*tables.plant, committed, entry));
     if (answer == Answer::none) list.untested |= bit_of(check);
-    if (answer == Answer::excused && tables.feature_version >= kChangesKeepEvidence) list.excused |= bit_of(check);
+    if (answer == Answer::excused) list.excused |= bit_of(check);
   }
   const Checks programs = list.untested;
   const Checks inherited = untested_of(version);
@@ -183,11 +183,9 @@ Checklist checklist_for(const Tables& tables, const Version& committed, const Ve
   return list;
 }
 
-void note_unanswered_ends(const Tables& tables, Version& version) {
+void note_unanswered_ends(Version& version) {
   const auto is_own = [&](const Holding& one) { return is_own_grant(version, one); };
-  if (!version.spec->attached || tables.feature_version < kChangesKeepEvidence ||
-      std::ranges::none_of(version.grants, is_own))
-    return;
+  if (!version.spec->attached || std::ranges::none_of(version.grants, is_own)) return;
   Checks unanswered = all_checks(Check::source) | all_checks(Check::sink);
   Checks untested = !version.is_candidate && has_result(version) ? 0 : unanswered;
   for (const Holding& one : version.grants) {

@@ -12,7 +12,7 @@ namespace hollowmere::ledger {
 Checklist checklist_for(const Tables& tables, const Version& committed, const Version& version, const Grant& grant);
 
 // Sets Version::unanswered_ends, unless the version has lost its grants.
-void note_unanswered_ends(const Tables& tables, Version& version);
+void note_unanswered_ends(Version& version);
 
 // Makes the checklists of the chain's timed version anew, since it is now to replace another committed one.
 void renew_timed_checklists(const Tables& tables, Draft& chain);

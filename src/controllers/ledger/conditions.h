@@ -11,9 +11,6 @@ namespace hollowmere::ledger {
 
 class Ledger;
 
-// An older leader would drop the conditions, and decide without them.
-inline constexpr std::uint32_t kFirstWithChainConditions = 5;
-
 // Nothing if all of them hold. The refusal is that of the request's first retire, or else of its first step.
 std::optional<Outcome> unmet_condition(const Ledger& ledger, const Decide& decide);
 

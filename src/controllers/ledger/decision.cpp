@@ -145,7 +145,7 @@ class Ledger::Decision {
   void describe_change() {
     const bool can_fail = can_fail_later(decide_, wishes_);
     change_ = {.id = tables_.revision + 1, .made = ledger_.stamp_, .changed_wall_us = ledger_.stamp_.wall_us};
-    change_.knows_who_left = tables_.feature_version >= kChangesKnowWhoLeft;
+    change_.knows_who_left = true;
     if (decide_.at) change_.at = ledger_.instant_of(decide_);
     for (std::size_t index = 0; index < wishes_.size(); ++index) {
       const Wish& wish = wishes_[index];
@@ -156,7 +156,7 @@ class Ledger::Decision {
       has_later_retire_ |= retires_later(wish);
     }
     find_superseded_changes();
-    if (decide_.at && tables_.feature_version >= kChangesKeepEvidence) note_chains_as_they_are();
+    if (decide_.at) note_chains_as_they_are();
     const auto is_move = [&](const Wish& wish) {
       return wish.put != nullptr && takes_part(wish) && (goes_beside(wish) || wish.is_carried_over());
     };

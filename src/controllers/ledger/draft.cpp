@@ -22,8 +22,7 @@ namespace {
 // One that has states does not wait for its source's program, since only a grant that runs shows them to a witness.
 void name_first_instant(const Tables& tables, const Draft& chain, Version& version) {
   if (!version.is_held || version.over()) return;
-  const bool has_states = chain.served_grant != 0 && !version.is_candidate && has_state(*version.spec) &&
-                          tables.feature_version >= kStateRecordsVersion;
+  const bool has_states = chain.served_grant != 0 && !version.is_candidate && has_state(*version.spec);
   if ((version.source_missing && !has_states) || !Roster(tables, version).complete()) return;
   version.is_held = false;
   version.from_us = next_instant(tables, *version.spec, *version.spec);
@@ -163,7 +162,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   }
   end_wait_for_old_room(chain);
   for (Version* version : chain.all_versions()) {
-    note_unanswered_ends(tables, *version);
+    note_unanswered_ends(*version);
     settle(tables, *version, has_confirmed(tables, chain, *version->spec));
   }
   name_first_instant(tables, chain, chain.committed);
@@ -176,7 +175,7 @@ void settle(const Tables& tables, const Chain* before, Draft& chain) {
   note_witnesses(tables, chain);
   note_sinks_without_copy(tables, before, chain);
   note_state_names(tables, before, chain);
-  note_state_limits(tables, chain);
+  note_state_limits(chain);
   if (chain.immediate) note_progress(tables, chain, *chain.immediate);
   if (chain.timed) note_progress(tables, chain, *chain.timed);
   if (!chain.aborting.empty() && has_confirmed(tables, chain) &&

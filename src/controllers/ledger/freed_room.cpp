@@ -41,8 +41,6 @@ FreedRoom take_entry(Tables& tables, NodeIndex sender, NodeIndex receiver) {
 void add_segment(Tables& tables, const Segment& segment, const Holding& gone) {
   const Plant& plant = *tables.plant;
   const bool is_of_a_camera = plant.is_hosted(segment.sender(plant));
-  if ((is_of_a_camera || plant.is_hosted(segment.receiver(plant))) && tables.feature_version < kFreedStretchesVersion)
-    return;
   FreedRoom entry = take_entry(tables, segment.sender(plant), segment.receiver(plant));
   entry.revision = tables.revision;
   entry.travel_us = std::max(entry.travel_us, travel_us(plant, segment));

@@ -26,9 +26,6 @@ namespace hollowmere::ledger {
 
 struct Tables;
 
-// Earlier releases would wait for ever for a hosted camera to confirm.
-inline constexpr std::uint32_t kFreedStretchesVersion = 5;
-
 // What some segments between two nodes could bring to the ports on their way. They were all freed at one time.
 struct FreedRoom {
   // The sum of some PortDraws (model/queues.h).

@@ -1,8 +1,7 @@
 #pragma once
 
-// The refusal of a request at which a controller's own check has failed (base/containment.h). It goes through the log,
-// and release 0.5.0 knows no Reason for it. So it is a `timed_out` with a mark, which that release answers with 503
-// too.
+// The refusal of a request at which a controller's own check has failed (base/containment.h). It is a `timed_out`
+// with a mark, so a client gets a 503.
 
 #include "model/refusal.h"
 

@@ -17,7 +17,6 @@
 #include "ledger/lost_grants.h"
 #include "ledger/plant_check.h"
 #include "ledger/prefetch.h"
-#include "ledger/state_naming.h"
 #include "model/chain_diff.h"
 #include "model/timers.h"
 
@@ -54,7 +53,7 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
       remembered_(remembered),
       store_(tables_, remembered),
       change_store_(tables_),
-      occupancy_(tables_.plant, tables_.feature_version) {
+      occupancy_(tables_.plant) {
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
     for (const Holding& holding : chain->grants) may_be_unsound_ |= !occupancy_.book(holding.grant);
@@ -78,6 +77,7 @@ void Ledger::advance(Micros now, Micros wall_us) {
   stamp_.wall_us = tables_.wall_us = wall_us;
   const Micros before_us = std::exchange(tables_.time_us, std::max(tables_.time_us, now));
   cannot_refuse_ = true;
+  raise_features(kLeastFeatureVersion);
   if (is_time_resting()) return;
   // While a chain waits for its place, controllers that work log a verdict or a round sooner than that.
   if (now > before_us + micros(timers::kFailAfter) && !contention_.displaced.empty()) {
@@ -248,17 +248,17 @@ Outcome Ledger::outcome_of(const Command& command, bool tends_old_rooms) {
   return outcome;
 }
 
+void Ledger::raise_features(std::uint32_t version) {
+  // Below it, a grant may lack a proof, and no state has a name.
+  constexpr std::uint32_t kFirstSoundVersion = 5;
+  if (version <= tables_.feature_version) return;
+  require_support(version);
+  may_be_unsound_ |= std::exchange(tables_.feature_version, version) < kFirstSoundVersion;
+}
+
 Outcome Ledger::run(const RaiseFeatures& raise) {
-  require_support(raise.version);
-  may_be_unsound_ |= tables_.feature_version < kChecksAllGrantsFrom && raise.version >= kChecksAllGrantsFrom;
-  const bool begins_names = tables_.feature_version < kStateRecordsVersion && raise.version >= kStateRecordsVersion;
-  tables_.feature_version = std::max(tables_.feature_version, raise.version);
-  occupancy_.set_feature_version(tables_.feature_version);
+  raise_features(raise.version);
   take_unsound_grants();
-  if (!begins_names) return {};
-  for (const ChainPtr& listed : tables_.sorted_chains()) {
-    if (const ChainPtr chain = find(listed->id()); has_misnamed_spec(*chain)) publish(chain, Draft(*chain));
-  }
   return {};
 }
 

@@ -140,6 +140,7 @@ class Ledger {
   void follow_plant(const SetPlant& set, const Plant& previous);
   void reissue_reworded(const Plant& previous, Revision up_to);
   void take_unsound_grants();
+  void raise_features(std::uint32_t version);
   static Outcome run(const Refuse& refuse) { return {.refusal = refuse.refusal}; }
   template <class Other>
   Outcome run(const Other& other) {

@@ -78,8 +78,8 @@ Harm harm_to_grants(const Plant& present, const Plant& next, const SpecClaim& cl
   return claim.kind == SpecClaim::draining ? std::nullopt : slowdown_of(present, next, *claim.spec, claim.grants);
 }
 
-Occupancy booked_in(const PlantPtr& plant, const Tables& tables, std::span<const ChainPtr> chains) {
-  Occupancy booked(plant, tables.feature_version);
+Occupancy booked_in(const PlantPtr& plant, std::span<const ChainPtr> chains) {
+  Occupancy booked(plant);
   for (const ChainPtr& chain : chains) {
     for (const Holding& holding : chain->grants) booked.book(holding.grant);
   }
@@ -173,7 +173,7 @@ std::vector<NodeIndex> ends_changing_agents(const Tables& tables, const Plant& n
 
 std::vector<NodeIndex> hosts_to_tell(const Tables& tables, const Plant& next, const Spec& spec) {
   std::vector<NodeIndex> hosts;
-  if (!spec.attached || tables.feature_version < kChecksAllGrantsFrom) return hosts;
+  if (!spec.attached) return hosts;
   for (const NodeIndex end : ends_of(spec)) {
     const auto& present = tables.plant->nodes()[end].hosts;
     const auto& later = next.nodes()[end].hosts;
@@ -229,7 +229,7 @@ std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& ta
     if (harm) harms.emplace(chain->id(), *harm);
     return harm.has_value();
   });
-  Occupancy booked = booked_in(next, tables, chains);
+  Occupancy booked = booked_in(next, chains);
   for (const ChainPtr& chain : chains) {
     for (const Holding& holding : chain->grants) {
       if (const Harm harm = booked.overbooking_of(*holding.grant)) harms.emplace(chain->id(), *harm);
@@ -237,7 +237,7 @@ std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& ta
   }
   if (const HarmById stranded = old_rooms_that_do_not_fit(tables, chains, std::move(booked)); !stranded.empty()) {
     // Others may have come to rely on an old fallback's share of the reserve, whatever the plant.
-    HarmById already = old_rooms_that_do_not_fit(tables, chains, booked_in(tables.plant, tables, chains));
+    HarmById already = old_rooms_that_do_not_fit(tables, chains, booked_in(tables.plant, chains));
     for (const auto& [id, harm] : stranded) {
       if (already[id] != harm) harms.emplace(id, harm);
     }

@@ -13,9 +13,6 @@
 
 namespace hollowmere::ledger {
 
-// Below this feature version, some controller may check only the grants on the parts that a change alters.
-inline constexpr std::uint32_t kChecksAllGrantsFrom = 5;
-
 using Harm = std::optional<std::string>;
 
 // To its path, its proof or its addresses. What other grants have booked is not its concern.

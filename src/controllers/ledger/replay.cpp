@@ -7,7 +7,6 @@
 
 #include "base/codec.h"
 #include "ledger/effects.h"
-#include "ledger/plant_check.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -75,13 +74,12 @@ void Ledger::replay_rare(const RareEffects& rare) {
     require_support(small->after.feature_version);
     const bool has_other_nominations = tables_.nominations != small->after.nominations;
     small_fields_of(tables_) = small_fields_of(small->after);
-    occupancy_.set_feature_version(tables_.feature_version);
     if (has_other_nominations) nominated_ = NominationIndex(tables_.nominations);
   }
   if (rare.layout) {
     tables_.plant = std::make_shared<const Plant>(**rare.layout);
     occupancy_.set_plant(tables_.plant);
-    may_be_unsound_ |= tables_.feature_version < kChecksAllGrantsFrom;
+    may_be_unsound_ |= tables_.feature_version < kLeastFeatureVersion;
     contention_.on_new_plant(plant());
     store_.renew_links(tables_);
   }
@@ -122,8 +120,11 @@ void Ledger::replay_statuses(const Effects& effects) {
   while (change_store_.take_touched()) continue;
   for (const GrantPtr& grant : doubtful) {
     occupancy_.release(*grant);
-    if (!occupancy_.book(grant))
+    if (occupancy_.book(grant)) continue;
+    // An earlier release may have booked less for the same grant.
+    if (tables_.feature_version >= kLeastFeatureVersion)
       throw DecodeError(fmt::format("an entry of the log overbooks the plant at revision {}", tables_.revision));
+    may_be_unsound_ = true;
   }
 }
 

@@ -55,9 +55,7 @@ Outcome Ledger::run(const Confirm& confirm) {
     chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
   if (confirm.switched_us != 0 && !chain.immediate && has_former_duty(chain, chain.committed))
     pass_former_duty(*tables_.plant, chain, chain.committed, confirm.switched_us);
-  if (chain.interlude && chain.interlude->until_us == confirm.unbroken_until_us &&
-      tables_.feature_version >= kChangesKeepEvidence)
-    chain.interlude->is_unbroken = true;
+  if (chain.interlude && chain.interlude->until_us == confirm.unbroken_until_us) chain.interlude->is_unbroken = true;
   publish(before, std::move(chain));
   return {};
 }

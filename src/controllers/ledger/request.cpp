@@ -71,9 +71,7 @@ void mark_superseded(const Ledger& ledger, const Decide& decide, Wishes& wishes)
       wish.is_met &= changes[wish.candidate->change].has_put;
   }
   // A timed request also asks for more if it names a chain as it is, of which the change that it repeats knows nothing.
-  const ChangePtr repeated = decide.at && changes.size() == 1 && ledger.tables().feature_version >= kChangesKeepEvidence
-                                 ? ledger.find_change(changes.begin()->first)
-                                 : nullptr;
+  const ChangePtr repeated = decide.at && changes.size() == 1 ? ledger.find_change(changes.begin()->first) : nullptr;
   const auto is_news = [&](const Wish& wish) {
     return !wish.is_met ||
            (repeated && wish.put != nullptr && wish.candidate == nullptr && !keeps(*repeated, *wish.chain));

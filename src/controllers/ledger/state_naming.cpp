@@ -107,18 +107,11 @@ StateNames names_for(const Chain& chain, std::span<const StateNames> present, co
   return known != nullptr ? *known : name_states(states_of(spec), present, chain.state_names, 0);
 }
 
-std::optional<std::size_t> predecessor_by_position(const Spec& old, const Spec& spec, std::size_t stage) {
-  for (const std::size_t index : stages_with_state(old)) {
-    if (identity_by_position(old, index) == identity_by_position(spec, stage)) return index;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 // It reads only the last status's names, so settling a draft again gives the same.
 void note_state_names(const Tables& tables, const Chain* before, Draft& chain) {
-  if (chain.stateful_since_us == 0 || tables.feature_version < kStateRecordsVersion) return chain.state_names.clear();
+  if (chain.stateful_since_us == 0) return chain.state_names.clear();
   const bool goes_on = before != nullptr && before->stateful_since_us == chain.stateful_since_us;
   std::vector<StateNames> present = goes_on ? present_names(*before) : std::vector<StateNames>();
   const std::span<const StateNames> recorded = goes_on ? before->state_names : std::span<const StateNames>();
@@ -155,17 +148,6 @@ bool has_unclear_predecessor(const Spec& old, const Spec& spec, std::size_t stag
     return old.stages[index].program == spec.stages[stage].program &&
            std::ranges::count(preceding, std::optional(index)) == 0;
   });
-}
-
-std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Spec& spec) {
-  for (const Version* version : chain.all_versions()) {
-    if (version->state == State::retired) continue;
-    const std::vector<std::optional<std::size_t>> preceding = preceding_stages(*version->spec, spec);
-    for (const std::size_t stage : stages_with_state(spec)) {
-      if (preceding[stage] != predecessor_by_position(*version->spec, spec, stage)) return stage;
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& other, const Spec& spec) {

@@ -21,9 +21,6 @@ std::optional<std::size_t> predecessor_of(const Spec& old, const Spec& spec, std
 // Whether the stage has no predecessor, though it may be meant for a state of the old spec that nothing goes on with.
 bool has_unclear_predecessor(const Spec& old, const Spec& spec, std::size_t stage);
 
-// A stage of the new spec that would get another state than its own from agents that go by identity_by_position.
-std::optional<std::size_t> stage_misled_by_position(const Chain& chain, const Spec& spec);
-
 // A stage of the new spec that would share its state with a stage of `other` which it does not match. `other` is one
 // of the chain's specs, whose states have their identities for good.
 std::optional<std::size_t> stage_crossed_with(const Chain& chain, const Spec& other, const Spec& spec);

@@ -94,8 +94,7 @@ bool passes_all_keepers(const Holding& holding) {
 Micros last_due_of(const Tables& tables, const Version& version, const Holding& holding, const StateWitness& witness) {
   const bool gives_way = holding.phase == Phase::draining ? holding.generation != version.generation
                                                           : version.until_us != 0 && holding.stopped_us != 0;
-  if (tables.feature_version < kStateRecordsVersion || !gives_way || holding.stopped_us == kNever ||
-      !keeps_states_of(*tables.plant, witness.sink, witness.node))
+  if (!gives_way || holding.stopped_us == kNever || !keeps_states_of(*tables.plant, witness.sink, witness.node))
     return kNever;
   const Cycles cycles(*holding.spec);
   const Micros end_us = std::max(end_of_term(holding), holding.stopped_us);
@@ -147,17 +146,15 @@ bool has_place(const Version& version) { return !version.over() && !version.gran
 
 // `when` is added to the reason.
 RefusalPtr harm_of_switch(const Tables& tables, const Version& old, const Spec& spec, std::string_view when = "") {
-  // A refusal is stored, and an older controller cannot name the newer reason.
-  const Reason reason = tables.feature_version < kStateRecordsVersion ? Reason::impossible : Reason::needs_interrupt;
   if (!old.spec->attached || !spec.attached || old.state == State::retired) return nullptr;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
     if (gives_up_a_state(*old.spec, spec, stage))
       return refusal_for(
-          reason, stage,
+          Reason::needs_interrupt, stage,
           fmt::format("would be given up{}, and no abort could bring it back; allow that with interrupt", when));
     if (spec.stages[stage].state_bytes == 0) continue;
     if (const auto harm = harm_of(*tables.plant, old, spec, stage))
-      return refusal_for(reason, stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
+      return refusal_for(Reason::needs_interrupt, stage, fmt::format("{}{}; allow that with interrupt", *harm, when));
   }
   return nullptr;
 }
@@ -204,33 +201,25 @@ std::vector<NodeIndex> sinks_without_copy(const Plant& plant, const Chain& chain
 
 void note_sinks_without_copy(const Tables& tables, const Chain* before, Draft& chain) {
   chain.sinks_without_copy.clear();
-  if (before == nullptr || before->stateful_since_us != chain.stateful_since_us ||
-      tables.feature_version < kStateRecordsVersion)
-    return;
+  if (before == nullptr || before->stateful_since_us != chain.stateful_since_us) return;
   chain.sinks_without_copy = sinks_without_copy(*tables.plant, *before);
 }
 
 RefusalPtr lack_of_a_witness(const Tables& tables, const Chain* chain, const Spec& spec) {
   const Plant& plant = *tables.plant;
-  const bool knows_copies = tables.feature_version >= kStateRecordsVersion;
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
-    if (spec.attached && is_copy(spec.stages[stage]) && !knows_copies)
-      return refusal_for(Reason::not_upgraded, stage,
-                         "is a copy, which an older agent cannot make; finish the upgrade");
     const std::optional<NodeIndex> host = only_machine_of(plant, spec, stage);
     if (!host) continue;
     const NodeIndex sink = keeper_of(spec, stage).node;
     if (chain != nullptr && std::ranges::count(sinks_without_copy(plant, *chain), sink) > 0) continue;
-    const char* copy_needs = knows_copies ? "another edge node with a way to that sink, and room for one more stage "
-                                            "after the last, which must be the one that feeds that sink"
-                                          : "a finished upgrade";
     const char* advice = plant.is_hosted(sink)
                              ? "let the stage run on another node, or give the sink an agent of its own"
                              : "cable the sink to a switch";
     return refusal_for(Reason::impossible, stage,
                        fmt::format("would be lost with {}, which both runs that stage and hosts its sink {}, and a "
-                                   "copy on another machine needs {}; {}",
-                                   plant.nodes()[*host].id, plant.nodes()[sink].id, copy_needs, advice));
+                                   "copy on another machine needs another edge node with a way to that sink, and room "
+                                   "for one more stage after the last, which must be the one that feeds that sink; {}",
+                                   plant.nodes()[*host].id, plant.nodes()[sink].id, advice));
   }
   return nullptr;
 }
@@ -247,11 +236,6 @@ RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed) 
   if (put == nullptr || !put->spec->attached) return nullptr;
   const ChainPtr chain = ledger.find(put->spec->id);
   if (!chain || (chain->stateful_since_us == 0 && !has_state(*put->spec))) return nullptr;
-  if (ledger.tables().feature_version < kStateRecordsVersion) {
-    if (const std::optional<std::size_t> stage = stage_misled_by_position(*chain, *put->spec))
-      return refusal_for(Reason::not_upgraded, *stage,
-                         "would be taken for another stage's by an older agent; finish the upgrade first");
-  }
   if (chain->versions) {
     const std::optional<Candidate>& other = is_timed ? (*chain->versions)->immediate : (*chain->versions)->timed;
     const auto stage =
@@ -320,9 +304,7 @@ void note_witnesses(const Tables& tables, Draft& chain) {
   for (const Version* version : chain.all_versions()) {
     if (version->state == State::retired) continue;
     const bool is_timed = chain.timed && chain.timed->version && version == &*chain.timed->version;
-    const Micros later_us = is_timed && tables.feature_version >= kStateRecordsVersion
-                                ? chain.timed->at->plant_us - notice_for(*version->spec)
-                                : 0;
+    const Micros later_us = is_timed ? chain.timed->at->plant_us - notice_for(*version->spec) : 0;
     for (const Holding& holding : version->grants) add_witnesses(tables, *version, holding, later_us, witnesses);
   }
   // A spec that needs its chain's own room retires the old one first, and the states outlast that.
@@ -335,10 +317,10 @@ void note_witnesses(const Tables& tables, Draft& chain) {
   });
 }
 
-bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim) {
+bool is_news(const Tables& /*tables*/, const Chain& chain, const ClaimStates& claim) {
   const NodeIndex sink = claim.claim.sink;
   const std::int64_t number = claim.claim.number;
-  return tables.feature_version >= kStateRecordsVersion && (chain.state != State::retired || chain.versions) &&
+  return (chain.state != State::retired || chain.versions) &&
          std::ranges::count(chain.state_witnesses, sink, &StateWitness::sink) > 0 &&
          claim_of(chain.state_claims, sink) == claim.replaced && number > claim.replaced && is_instant(number);
 }
@@ -363,9 +345,9 @@ Outcome Ledger::run(const ClaimStates& claim) {
 }
 
 // A spec that fails may do so because its states need more room, and the trial of its cure must be able to pass.
-void note_state_limits(const Tables& tables, Draft& chain) {
+void note_state_limits(Draft& chain) {
   const Version& old = chain.committed;
-  if (chain.stateful_since_us == 0 || tables.feature_version < kStateRecordsVersion || !old.has_frames) return;
+  if (chain.stateful_since_us == 0 || !old.has_frames) return;
   chain.spares_old_states = !old.is_failing && (old.state == State::running || old.state == State::admitted);
 }
 

@@ -34,7 +34,7 @@ bool is_news(const Tables& tables, const Chain& chain, const ClaimStates& claim)
 std::vector<std::int32_t> state_limits_of(const Chain& chain, const Holding& holding);
 
 // Keeps ChainRecord::spares_old_states. Call it when the versions are settled.
-void note_state_limits(const Tables& tables, Draft& chain);
+void note_state_limits(Draft& chain);
 
 // Keeps ChainRecord::state_witnesses. Call it when the grants are settled.
 void note_witnesses(const Tables& tables, Draft& chain);

@@ -15,8 +15,6 @@
 namespace hollowmere::ledger {
 namespace {
 
-constexpr std::uint32_t kNamesFormerLeadFrom = 5;  // the feature version
-
 // A grant that has a term, and whose spec has the end in question.
 struct Bearer {
   Ranked ranked;
@@ -167,7 +165,7 @@ void follow_bearers(const Tables& tables, const HostedEnd& end, std::span<const 
     // After an abort, no grant tells any more of the term that it had before the instant.
     if (const auto same = std::ranges::find(known, at_us, &Stint::from_us); same != known.end())
       after_us = std::max(after_us, same->after_us);
-    const bool names_lead = end.is_source && former && tables.feature_version >= kNamesFormerLeadFrom;
+    const bool names_lead = end.is_source && former;
     stints.push_back({end, host, at_us, after_us, names_lead ? lead_of(*former, bearers, *best->holding().grant) : 0});
   }
   if (stints != known) drop_old_stints(tables, stints);

@@ -1,7 +1,7 @@
 #pragma once
 
 // A backup cannot know which of its named tokens were revoked later, so a restore suspends them all. A suspended token
-// has a mark before its hash. No secret matches that, so a controller of release 0.5.0 turns it away too.
+// has a mark before its hash. No secret matches that.
 
 #include <string>
 #include <string_view>

@@ -1,12 +1,13 @@
-// Release 0.5.0 could store grants that overbook the plant, or that prove nothing. Such a ledger loads as it is, so
-// that all controllers agree on it. The leader then takes those grants away, and repairs their chains as usual.
+// An earlier release may have stored grants that overbook the plant by today's count, or that prove nothing. Such a
+// ledger loads as it is, so that all controllers agree on it. The leader's first entry takes those grants away, and
+// their chains are repaired as usual. It also names the states that release 0.5.0 knew only by their positions.
 
 #include <absl/container/btree_map.h>
 #include <algorithm>
 
 #include "analysis/service.h"
 #include "ledger/ledger.h"
-#include "ledger/plant_check.h"
+#include "ledger/state_naming.h"
 #include "model/graph.h"
 #include "model/routed_way.h"
 
@@ -38,11 +39,9 @@ absl::btree_map<std::string, UnsoundGrants> find_unsound_grants(const Tables& ta
                       holding != &version->grants.front(), holding->id);
   });
   absl::btree_map<std::string, UnsoundGrants> unsound;
-  Occupancy sound(tables.plant, tables.feature_version);
+  Occupancy sound(tables.plant);
   for (const auto& [version, holding] : all) {
-    // Until the upgrade is finished the cluster can go back to a release whose proofs these pass.
-    const bool proves_anew = tables.feature_version >= kChecksAllGrantsFrom;
-    if (const auto fault = proves_anew ? fault_of(*tables.plant, *holding) : std::nullopt) {
+    if (const auto fault = fault_of(*tables.plant, *holding)) {
       unsound[version->id()][holding->id] = "its stored grant has no proof (" + *fault + ")";
     } else if (!sound.book(holding->grant)) {
       const std::string how = sound.overbooking_of(*holding->grant).value_or("a slot's sum is too large");
@@ -93,12 +92,12 @@ void Ledger::take_unsound_grants() {
     publish(before, std::move(chain));
   }
   for (const ChainPtr& listed : tables_.sorted_chains()) {
-    if (listed->unconfirmed.empty() && std::ranges::none_of(listed->grants, &Grant::attached, &Holding::grant))
-      continue;
     const ChainPtr before = find(listed->id());
+    // Settling names the states. It also ends the wait for a source that a change of the plant left without an agent.
+    const bool must_settle = has_misnamed_spec(*before) || !before->unconfirmed.empty();
+    if (!must_settle && std::ranges::none_of(before->grants, &Grant::attached, &Holding::grant)) continue;
     Draft chain(*before);
-    // Settling also ends the wait for a source that an earlier change of the plant has left without an agent.
-    if (mark_unrouted_grants(plant(), chain) || !before->unconfirmed.empty()) publish(before, std::move(chain));
+    if (mark_unrouted_grants(plant(), chain) || must_settle) publish(before, std::move(chain));
   }
   advance_changes();
 }

@@ -128,8 +128,7 @@ Outcome Ledger::run(const SetPlant& set) {
                 .refusal = make_refusal(Reason::stale_revision, "the plant or its grants changed meanwhile")};
   if (set.plant_version != tables_.plant_version) return stale;
   const auto next = std::make_shared<const Plant>(*set.layout);
-  const auto proven_at = tables_.feature_version < kChecksAllGrantsFrom ? std::nullopt : std::optional(set.proven_at);
-  if (!chains_broken_by(next, tables_, set.may_interrupt, proven_at).empty()) return stale;
+  if (!chains_broken_by(next, tables_, set.may_interrupt, set.proven_at).empty()) return stale;
   const Revision last_in_previous = tables_.revision;
   const std::vector<PartIndex> altered = altered_parts(plant(), *next);
   const PlantPtr previous = std::exchange(tables_.plant, next);

@@ -15,7 +15,7 @@
 namespace hollowmere::replica {
 
 // Earlier formats have the same layout. What differs is inside the entries, the snapshot's state and the notes.
-inline constexpr std::uint32_t kStoreVersion = 5;
+inline constexpr std::uint32_t kStoreVersion = 6;
 inline constexpr std::string_view kSnapshotName = "snapshot";
 inline constexpr std::string_view kMarkName = "mark";
 inline constexpr std::string_view kFoundingName = "founding";

@@ -13,7 +13,7 @@
 
 namespace hollowmere::replica {
 
-inline constexpr std::uint32_t kWireVersion = 3;
+inline constexpr std::uint32_t kWireVersion = 4;
 
 // Names one life of a member, from a start to the next. Never 0.
 using Boot = std::uint64_t;

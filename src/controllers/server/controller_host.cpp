@@ -17,12 +17,14 @@ namespace {
 
 // So long the log is applied before the agents and the peers are heard again.
 constexpr Micros kSlice = 300;
+// Of a data directory. Later notes differ only by fields that have been added.
+constexpr std::uint32_t kLastConvertedFormat = 4;
 
 delivery::Checkpoint notes_in(const replica::Store& store) {
   const std::optional<replica::Notes> notes = store.read_notes();
   if (!notes) return {};
-  return notes->format < replica::kStoreVersion ? converter::convert_notes(notes->format, notes->bytes)
-                                                : decode<delivery::Checkpoint>(notes->bytes);
+  return notes->format <= kLastConvertedFormat ? converter::convert_notes(notes->format, notes->bytes)
+                                               : decode<delivery::Checkpoint>(notes->bytes);
 }
 
 }  // namespace
