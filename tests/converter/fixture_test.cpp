@@ -121,6 +121,24 @@ TEST(OldData, N1504ADirectoryWhoseConversionStoppedOpensAndSoDoesItsBackup) {
   }
 }
 
+// The plant is full, so this fails if a stored grant books more than it did, or loses its proof.
+TEST(OldData, AFullPlantOnPassiveSwitchesIsRaisedWithEveryGrant) {
+  const fs::path stopped = HOLLOWMERE_SOURCE_DIR "/tests/e2e/fixtures/passive-0.6.0";
+  for (Backup& state : std::array{salvage(stopped / "data").state,
+                                  decode_backup(replica::read_what_is_left(stopped / "backup").bytes)}) {
+    ledger::Ledger ledger(std::move(state.tables));
+    EXPECT_EQ(ledger.tables().feature_version, 5);
+    ledger.advance(ledger.tables().time_us);
+    EXPECT_EQ(ledger.tables().feature_version, kLeastFeatureVersion);
+    const std::vector<ChainPtr> served = format::load_ledger(stopped / "ledger.json", ledger.plant());
+    const std::vector<ChainPtr> found = ledger.tables().sorted_chains();
+    ASSERT_EQ(found.size(), served.size());
+    for (std::size_t i = 0; i < found.size(); ++i) expect_same(*found[i], *served[i]);
+    EXPECT_THAT(analysis::audit(ledger.plant(), found).faults, testing::IsEmpty());
+    EXPECT_EQ(ledger.tables().open_changes.size(), 3);
+  }
+}
+
 TEST(OldData, GivesItsSinksCounts) {
   const Scratch scratch;
   fs::copy(fixture("format-3/data"), scratch / "data");
