@@ -25,16 +25,12 @@ class Operator(Client):
     def call(self, method, path, body=None, timeout=2.5):
         return self.request(method, path, body, attempts=10000, keyed=True, timeout=timeout)
 
-    def is_upgraded(self):
-        return now() > self.setup["zero"] + self.setup["upgraded_at"]
-
     def marked(self, spec):
         """A label tells each spec from the others, so that chains can be twins in all else."""
         return spec | {"labels": {"serial": str(next(self._serials))}}
 
     def draw(self, name=None):
-        return self.marked(works.draw_spec(self.rng, self.setup, name or f"{self.name}-{next(self._serials)}",
-                                           self.is_upgraded()))
+        return self.marked(works.draw_spec(self.rng, self.setup, name or f"{self.name}-{next(self._serials)}"))
 
     def put(self, spec, query=""):
         if self.call("PUT", self.path(spec["id"]) + query, spec).code == 200 and "dry_run" not in query:
@@ -117,21 +113,18 @@ class Programmer(Operator):
         super().__init__(run, seed, setup)
         self.versions = iter(self.rng.sample(range(10000, 30000), 20000))
 
-    def models(self):
-        return [spec for spec in self.setup["attached"] if "source" in spec or self.is_upgraded()]
-
     def rework(self, model, may_fail=True):
-        version = next(one for one in self.versions if not works.is_doomed(one) or may_fail and self.is_upgraded())
+        version = next(one for one in self.versions if not works.is_doomed(one) or may_fail)
         spec = json.loads(json.dumps(works.resized(model, version)).replace("PROGRAM", works.PROGRAMS[version % 2]))
-        spec = self.marked(spec if self.is_upgraded() else works.without_batches(spec))
+        spec = self.marked(spec)
         spec["labels"] |= {"doomed": "yes"} if works.is_doomed(version) else {}
         return spec
 
     def work(self):
-        for model in self.models():
+        for model in self.setup["attached"]:
             if model["id"] not in self.specs:
                 self.put(self.rework(model, may_fail=False), "?make_room=true")
-        specs, draw = [self.rework(model) for model in self.rng.sample(self.models(), 2)], self.rng.random()
+        specs, draw = [self.rework(model) for model in self.rng.sample(self.setup["attached"], 2)], self.rng.random()
         if draw < 0.45:
             self.timed(specs, [])
         elif draw < 0.55:
@@ -159,8 +152,6 @@ class Locksmith(Operator):
     pause = 0.5
 
     def work(self):
-        if not self.is_upgraded():
-            return
         name, secret = f"/v1/tokens/t{next(self._serials)}", "hm_" + secrets.token_hex(24)
         made = self.call("PUT", name, {"role": "write", "sha256": hashlib.sha256(secret.encode()).hexdigest()})
         holders = replace(self.run.access, token=secret).endpoints()

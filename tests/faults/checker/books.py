@@ -31,13 +31,9 @@ def _programs(status):
 
 
 class Books:
-    """A place is a resource and one of its slots. Memory has no slots, so it has the one place None.
+    """A place is a resource and one of its slots. Memory has no slots, so it has the one place None."""
 
-    Release 0.2.0 let a chain's grants share a slot whatever their messages.
-    """
-
-    def __init__(self, plant, by_message=True):
-        self._by_message = by_message
+    def __init__(self, plant):
         self._slot_us, self._cycle_us = plant["slot_us"], plant["cycle_us"]
         self._slots = plant.get("hyperperiod_us", self._cycle_us) // self._slot_us
         self._nodes = {node["id"]: node for node in plant["nodes"]}
@@ -117,7 +113,7 @@ class Books:
                     what, runs = Batch(hop["node"], stage["program"], slots), [(runs[0][0], 1, 1)]
                 for first, count, amount in runs:
                     for slot in range(first, first + count):
-                        own[what, period, grant["release_us"], self._by_message and message, slot] += amount
+                        own[what, period, grant["release_us"], message, slot] += amount
             shared |= own
         return shared
 

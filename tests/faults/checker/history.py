@@ -35,7 +35,6 @@ class History:
         [self.begin] = self.entries["begin"]
         self.plant = self.begin["plant"]
         self.first = self.begin["ledger"]["revision"]
-        self.upgraded_at = max((entry["at"] for entry in self.entries["upgraded"]), default=-inf)
         self.paths = Paths(self.plant)
         self.cases = Counter()  # what the rules have looked at
 

@@ -11,7 +11,6 @@ fault     how, controllers, nodes, links, start, end: it was in force at least f
           `begun` on. faults.py has the kinds, and the further fields of some.
 stall     of (agent, program, controller, recorder or disk), nodes, seconds, at: it had stood still for so long by then
 trouble   message: the cluster did not come back, or a process died by itself
-upgraded  at: until then some process ran release 0.2.0
 end       at: the clients have stopped, and the calls that follow see the cluster at rest
 
 Attached programs write the rest. Each entry has their `role`, `node`, `name` and `pid`, and its time `at`.

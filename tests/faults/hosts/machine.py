@@ -151,7 +151,6 @@ class Machine:
     def drive_clients(self, end):
         with Recorder(self.access, self.record, self.setup["seed"], cast=operators.cast(self.setup), prefix="",
                       traffic=self.setup["traffic"], program=self.folder / "hollowmere-next"):
-            self.record.add("upgraded", at=self.setup["zero"] + self.setup["upgraded_at"])
             sleep_until(end + LAST_CALLS_S)
 
     def run(self):

@@ -4,7 +4,6 @@ A fault has an `act` and the `processes` that it is done to, or the `flows` that
 `how` is its kind in the record.
 """
 import random
-from math import inf
 
 HOLD_S = 3.2
 SCENE_S = 7.0
@@ -27,7 +26,7 @@ class Playwright:
         self.host = {node: name for name in self.agents for node in self.processes[name]["nodes"]}
         self.edges = {node["id"] for node in setup["plant"]["nodes"] if node["kind"] == "edge"}
         self.faults = []
-        self.now, self.number, self.upgraded_at = 0.0, 0, -inf
+        self.now, self.number = 0.0, 0
 
     def add(self, act, processes, after=0, hold=HOLD_S, **more):
         self.faults.append({"number": self.number, "act": act, "how": act, "processes": processes,
@@ -128,7 +127,6 @@ class Playwright:
             for name in self.controllers + self.agents:
                 self.add("upgrade", [name], hold=0, how="stop")
                 self.now += 4
-            self.upgraded_at = self.now
         elif scene != "calm":
             raise ValueError(f"there is no scene {scene}")
         self.now += SCENE_S
@@ -140,4 +138,4 @@ def draw_faults(setup, seed, mix, count):
     scenes = playwright.chance.sample(MIXES[mix], len(MIXES[mix])) if mix in MIXES else mix.split(",")
     for i in range(count or len(scenes)):
         playwright.play(scenes[i % len(scenes)])
-    return {"faults": playwright.faults, "seconds": playwright.now, "upgraded_at": playwright.upgraded_at}
+    return {"faults": playwright.faults, "seconds": playwright.now}

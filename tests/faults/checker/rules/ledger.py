@@ -1,6 +1,6 @@
 """Checks that need only the event streams: one order, no gap, told revocations, no overbooking, usable grants."""
 from bisect import bisect_right
-from math import floor, inf
+from math import floor
 
 from checker.books import Books, limits_of
 from checker.rules import Violation
@@ -66,13 +66,8 @@ def nothing_is_overbooked(history):
     steps = [(history.first, status, None) for status in history.begin["ledger"]["chains"]]
     steps += [(revision, status, None) for revision, status in history.events.items()]
     steps += [(revision, None, plants) for revision, plants in _plants_over_time(history)]
-    books, upgraded = Books(history.plant, by_message=False), history.revision_at(history.upgraded_at)
+    books = Books(history.plant)
     for revision, status, plants in sorted(steps, key=lambda step: step[0]):
-        if revision >= upgraded:
-            books, upgraded = Books(history.plant), inf
-            for chain_id in history.chains:
-                if earlier := history.status_at(chain_id, revision - 0.25):
-                    books.enter(earlier)
         if plants:
             each = list(map(limits_of, plants))
             limits = {resource: max(one[resource] for one in each) for resource in each[0]}
@@ -88,7 +83,7 @@ def ledgers_are_proven(history):
     """The proofs are left to `verify`, which the recorder ran."""
     for audit in history.entries["audit"]:
         history.cases["ledgers verified"] += 1
-        if audit["faults"] and audit["revision"] >= history.revision_at(history.upgraded_at):
+        if audit["faults"]:
             yield Violation("on time", f"the ledger of revision {audit['revision']} fails verify: {audit['faults']}")
 
 

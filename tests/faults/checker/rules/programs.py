@@ -34,11 +34,6 @@ def _specs(history):
             if (spec := change.spec) and spec.get("attached")}
 
 
-def _promised(history, kind):
-    """Release 0.2.0 promised no more than true payloads, in order."""
-    return [entry for entry in history.entries[kind] if entry["at"] > history.upgraded_at]
-
-
 def _stays(entries, role):
     """What each process of that role wrote down, in its order."""
     stays = defaultdict(list)
@@ -63,8 +58,7 @@ def payloads_are_true(history):
     for turn in history.entries["turn"]:
         if turn["role"] == "source":
             sent[turn["chain"], turn["instance"]].add(turn["version"])
-            if (len(sent[turn["chain"], turn["instance"]]) > 1 and turn["at"] > history.upgraded_at
-                    and not _is_being_taken_back(history, turn)):
+            if len(sent[turn["chain"], turn["instance"]]) > 1 and not _is_being_taken_back(history, turn):
                 yield Violation(PROMISE, f"{_name(turn)} has two specs at its sources")
             continue
         history.cases["turns of stages"] += 1
@@ -98,7 +92,7 @@ def _period(history, entry):
 
 
 def no_period_has_two_turns(history):
-    for stay in _stays(_promised(history, "turn"), "source"):
+    for stay in _stays(history.entries["turn"], "source"):
         history.cases["turns of sources"] += len(stay)
         for before, turn in pairwise(stay):
             if _period(history, turn) <= _period(history, before):
@@ -141,7 +135,7 @@ def each_frame_is_told(history):
     by_version, told = _specs(history), defaultdict(dict)
     for result in history.entries["result"]:
         told[result["chain"], result["node"]][result["instance"]] = result
-    for turn in _promised(history, "turn"):
+    for turn in history.entries["turn"]:
         if turn["role"] != "source" or _was_struck(history, turn) or _is_stale(history, turn):
             continue
         spec = by_version[turn["chain"], turn["version"]]
@@ -183,7 +177,7 @@ def _story_of(history, entry, start):
 
 def _healthy_steps(history, kind, role):
     """Each entry with the one before it, where the chain was in force and no fault touched it."""
-    for stay in _stays(_promised(history, kind), role):
+    for stay in _stays(history.entries[kind], role):
         for before, entry in pairwise(stay):
             start, end = before["at"] - before.get("age_us", 0) / 1e6, entry["at"]
             story = _story_of(history, entry, start - 1)
@@ -223,7 +217,7 @@ def healthy_sinks_get_every_result(history):
 
 def specs_change_at_one_instance(history):
     """So the versions that a sink gets come in the ledger's order."""
-    for stay in _stays(_promised(history, "result"), "sink"):
+    for stay in _stays(history.entries["result"], "sink"):
         in_ledger = iter(version(status["spec"]) for status in history.chains.get(stay[0]["chain"], []))
         for seen, results in groupby((one for one in stay if one["content"]), lambda one: one["content"][0]):
             history.cases["versions of a spec that a sink saw"] += 1
@@ -251,7 +245,7 @@ def failed_trials_are_taken_back(history):
 
 def timed_switches_are_exact(history):
     good = defaultdict(list)
-    for result in _promised(history, "result"):
+    for result in history.entries["result"]:
         good[result["chain"]] += [result] * bool(result["content"])
     for before, status in history.transitions():
         if not (is_switch(before, status) and is_live(status) and status["spec"].get("attached")):
