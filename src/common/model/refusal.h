@@ -66,8 +66,9 @@ struct Refusal {
   std::optional<std::int32_t> best_survival_us;  // the least that could be promised now
   bool make_room_helps = false;                  // the request has been planned with that option, and fitted
   bool interrupt_helps = false;                  // likewise
+  bool is_unexplained = false;                   // a revocation for which no search has yet named what is short
   TAGS(reason = 1, message = 2, shortage = 3, best_deadline_us = 4, part = 5, field = 6, chains = 7,
-       best_survival_us = 8, make_room_helps = 9, interrupt_helps = 10);
+       best_survival_us = 8, make_room_helps = 9, interrupt_helps = 10, is_unexplained = 11);
 };
 
 using RefusalPtr = std::shared_ptr<const Refusal>;

@@ -227,6 +227,7 @@ RefusalPtr revocation_of(const Task& task) {
   const std::string detail = task.why ? ": " + refusal.message : "";
   const bool is_told = task.need.version->state == State::revoked;
   refusal.message = fmt::format("{}{}{}", cause.message, is_told ? "" : kNoOtherPlace, detail);
+  refusal.is_unexplained = !task.why && (!is_told || cause.is_unexplained);
   refusal.reason = Reason::path_failed;
   refusal.part = cause.part;
   return std::make_shared<const Refusal>(std::move(refusal));
@@ -281,7 +282,7 @@ std::size_t weight_of(const Plant& plant, const Spec& spec) {
 }
 
 bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
-  return chain.state == State::revoked && (*chain.trouble)->message.ends_with(kNoOtherPlace) &&
+  return chain.state == State::revoked && (*chain.trouble)->is_unexplained &&
          tables.time_us < chain.changed_us + kExplainWithin;
 }
 
