@@ -6,6 +6,3 @@ foreach(program IN LISTS programs)
   target_link_libraries(${name} PRIVATE hm_all allocator)
   add_dependencies(tests ${name})
 endforeach()
-
-find_library(sqlite3_ARCHIVE libsqlite3.a REQUIRED)
-target_link_libraries(store_bench PRIVATE ${sqlite3_ARCHIVE})

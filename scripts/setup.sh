@@ -5,7 +5,7 @@ set -euo pipefail
 
 declare -A packages=(
   [build]="g++ cmake ninja-build ccache mold libraft-dev libuv1-dev liblz4-dev libboost-json-dev
-           libyaml-cpp-dev libsqlite3-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
+           libyaml-cpp-dev libxxhash-dev libssl-dev zlib1g-dev libzstd-dev libabsl-dev libfmt-dev libcli11-dev
            libjemalloc-dev libprotozero-dev libgtest-dev libgmock-dev librapidcheck-dev python3"
   [test]="chromium chromium-driver curl iproute2 nftables nginx openssl procps promtool python3-torch strace systemd"
   [devices]="gcc make pkgconf libaravis-dev libusb-1.0-0-dev libopen62541-1.4-dev libssl-dev"
