@@ -29,3 +29,8 @@ The same holds if the switch falls into that agent's restart for the upgrade. `S
 |---|---|
 | Name the states before the version rises | An agent of 0.5.0 ignores the names. Between it and a new one no state would fit, and the chain would give no result. |
 | Abort such a change when an upgraded controller leads | A timed change that has been armed must be made, since the line's product changes with it. |
+
+## Since 0.7.0
+
+No old agent runs beside a new one, and none is fed before the ledger has named the states, so nothing is left. See [one protocol](../one-protocol.md).
+The tests are `UnsoundLedger.N1875*`, `StateNaming.N1875*` and `KeepersOfAnOldShelf.*`.

@@ -11,3 +11,5 @@
 **Test.** None in CI, since it takes a running controller of 0.5.0. The tester's script passes.
 
 **Left.** Named tokens stay out after such a restore until an upgraded controller leads.
+
+Since 0.7.0 no older controller can lead, so the fix is gone and nothing is left.

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "ledger/decider.h"
+#include "model/state_names.h"
 #include "plant_scenes.h"
 
 namespace hollowmere::admission {
@@ -67,6 +68,29 @@ TEST(UnsoundLedger, N1508AGrantWithoutAProofGoesWithTheFirstEntry) {
   bench.settle();
   ASSERT_EQ(bench.ledger.find("tracker")->state, State::revoked);
   EXPECT_THAT(bench.ledger.find("tracker")->trouble.value()->message, HasSubstr("it may miss 1 of its cycles"));
+}
+
+TEST(UnsoundLedger, N1875TheFirstEntryNamesTheStatesOfATimedSpecThatReordersThem) {
+  Bench old;
+  Spec spec = old.spec(R"({"id": "g", "attached": true, "deadline_us": 40000,
+      "sources": [{"node": "cam", "bytes": 100}], "sinks": [{"node": "plc"}], "stages": [
+      {"name": "a", "program": "p", "from": ["cam"], "wcet_us": 500, "out_bytes": 8, "state_bytes": 8},
+      {"name": "b", "program": "p", "from": ["cam"], "wcet_us": 500, "out_bytes": 8, "state_bytes": 8},
+      {"name": "join", "program": "q", "from": ["a", "b"], "wcet_us": 500, "out_bytes": 8}]})");
+  old.leader.pass(kSecond);
+  ASSERT_FALSE(old.put(spec));
+  std::swap(spec.stages[0].name, spec.stages[1].name);
+  ASSERT_FALSE(old.put(spec, 100 * kSecond));
+  const auto identities = [&](const ledger::Ledger& of) { return identities_in(of.find("g")->state_names, spec); };
+  ASSERT_THAT(identities(old.ledger), ::testing::Not(IsEmpty()));
+  ledger::Tables tables = stored_with(old, small_layout());
+  Chain unnamed = *old.ledger.find("g");
+  unnamed.state_names.clear();
+  tables.chains.edit(0) = std::make_shared<const Chain>(std::move(unnamed));
+  ledger::Ledger follower(std::move(tables));
+  ASSERT_THAT(identities(follower), IsEmpty());
+  follower.replay(ledger::Decider(follower.frozen_tables(), ledger::kRemembered).advance(2 * kSecond, 0));
+  EXPECT_EQ(identities(follower), identities(old.ledger));
 }
 
 // The log's grant fitted by the count of its release. One member replays that entry, and one has it in its snapshot.
