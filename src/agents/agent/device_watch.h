@@ -62,7 +62,7 @@ class DeviceWatch {
     std::string parts;  // the ids of its links and switches
     NodeIndex host = 0;
     NodeIndex device = 0;
-    Way way;                 // these two lead from the host to the device
+    hollowmere::Way way;     // these two lead from the host to the device
     ResourceIndex port = 0;  // as the dataplane knows it
     std::uint32_t own_ip = 0;
     std::uint32_t device_ip = 0;
