@@ -45,12 +45,12 @@ bool Exits::may_mark(const Flow& flow, const Port& way) const {
 }
 
 // On a way only reserved parcels count losses. They may overtake the others, which would look like a loss.
-Exit Exits::exit_of(const Port& port, Class kind) const {
-  Exit exit{port.channel->address(), port.out, port.name, {}, !port.way || kind == Class::reserved};
+Exit Exits::exit_of(const Port& port, Class kind, QueueClass queue) const {
+  Exit exit{port.channel->address(), port.out, port.name, {}, !port.way || kind == Class::reserved, queue};
   if (!port.way) return exit;
   const dataplane::Route& way = port.channel->route();
   const PacketFormat& packets = table_.fabric.packets();
-  const std::int32_t dscp = kind == Class::reserved      ? packets.dscp
+  const std::int32_t dscp = kind == Class::reserved      ? packets.dscp_of(queue)
                             : kind == Class::keep_alives ? keep_alive_dscp(packets)
                                                          : 0;
   exit.route = {way.own_ip, way.far_ip, static_cast<std::uint16_t>(packets.mtu), static_cast<std::uint8_t>(dscp),
@@ -110,7 +110,7 @@ Sender::Progress Exits::advance(const Flow& flow, SendMore& task) {
   const Class kind = !send.pacing || send.head.same_as != 0 ? Class::keep_alives
                      : may_mark(flow, port)                 ? Class::reserved
                                                             : Class::ordinary;
-  return sender_.advance(send, exit_of(port, kind), table_.now);
+  return sender_.advance(send, exit_of(port, kind, flow.grant().hops[frame.hop].queue_class), table_.now);
 }
 
 void Exits::transmit(const Port& port, const ParcelHead& head, std::span<const std::byte> bytes) {

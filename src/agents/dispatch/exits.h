@@ -52,7 +52,8 @@ class Exits {
 
   [[nodiscard]] SegmentPace pace_of(const Flow::Leg& segment) const;
   [[nodiscard]] bool may_mark(const Flow& flow, const dataplane::Port& way) const;
-  [[nodiscard]] Exit exit_of(const dataplane::Port& port, Class kind) const;
+  // `queue` is for a reserved parcel.
+  [[nodiscard]] Exit exit_of(const dataplane::Port& port, Class kind, QueueClass queue = QueueClass::large) const;
   // Returns the sibling's frame that has crossed with the same bytes, or else notes this one for its siblings.
   std::optional<protocol::Frame> share_crossing(const Flow& flow, const Depart& task, bool has_own_slots);
 

@@ -73,7 +73,7 @@ Sender::Progress Sender::send_paced(Send& send, const Exit& exit, const Moment& 
 std::size_t Sender::write_head(const Exit& exit, ParcelHead head, std::size_t bytes, const Moment& now,
                                std::size_t room) {
   head.link = exit.link;
-  if (exit.counts_losses) head.number = traffic_.number_next(exit.port, now.local);
+  if (exit.counts_losses) head.number = traffic_.number_next(exit.port, exit.queue, now.local);
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);

@@ -22,6 +22,7 @@ struct Exit {
   protocol::LinkName link = 0;
   net::DatagramRoute route;
   bool counts_losses = false;  // against the link
+  QueueClass queue = QueueClass::large;
 };
 
 // One message on its way over a link's slots, or over a segment. Times are the plant's.

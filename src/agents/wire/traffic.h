@@ -17,7 +17,7 @@ class Traffic {
   explicit Traffic(Report& report) : report_(report) {}
 
   // Returns the number for a parcel that is about to leave.
-  std::uint32_t number_next(ResourceIndex port, Micros now) { return ++use({port, true}, now).parcels_sent; }
+  std::uint32_t number_next(ResourceIndex port, QueueClass queue, Micros now);
   // That parcel has so many bytes of a message.
   void note_size(ResourceIndex port, std::size_t bytes) { ports_[port].last_bytes = bytes; }
   // A test parcel is about to leave. Returns the size of the last parcel that had a number.
@@ -31,9 +31,10 @@ class Traffic {
 
  private:
   struct Port {
-    std::uint32_t parcels_sent = 0;
+    // Parcels of the small class overtake the others, so each class has a series of its own. The large one is first.
+    std::array<std::uint32_t, 2> parcels_sent{};
+    std::array<LossMeter, 2> losses;
     std::size_t last_bytes = 0;
-    LossMeter losses;
     std::array<Micros, 2> told{-kNever, -kNever};  // of those received, and of those sent
   };
 
