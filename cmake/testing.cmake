@@ -83,7 +83,7 @@ endfunction()
 
 if(SANITIZE STREQUAL thread)
   # The other layers start no thread.
-  set(patterns simulator net server agent_host api client cluster replay e2e faults networks)
+  set(patterns simulator net server attachment agent_host api client cluster replay e2e faults networks)
   list(TRANSFORM patterns PREPEND tests/)
 else()
   set(patterns tests/* bench)

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "base/codec.h"
 #include "dispatch/shedder.h"
 #include "works.h"
 
@@ -116,9 +119,57 @@ TEST_F(Overload, AChainThatStillDoesNotFitIsTriedEverMoreSeldom) {
               testing::AllOf(testing::SizeIs(5), testing::Each(testing::Field(&carrier::Shedding::chain, "low"))));
 }
 
+// Nothing overflows, but each frame is read later than the one before.
+TEST_F(Overload, FramesThatAWireThreadReadsTooLateShedTheLowestPriority) {
+  std::deque<Carriers::Sent> waiting;
+  carriers.delays = [&](const Carriers::Sent& sent) {
+    if (!is_frame_for_edge(sent)) return std::vector<Micros>{0};
+    waiting.push_back(sent);
+    return std::vector<Micros>{};
+  };
+  carrier::Gatherer gatherer({});
+  const Micros began = rig.now();
+  for (int step = 0; step < 100 && carriers.reported.sheddings.empty(); ++step) {
+    rig.run(kPeriod / 2);
+    if (waiting.empty()) continue;
+    const Carriers::Sent& sent = waiting.front();
+    std::string bytes = encode(sent.head);
+    Encoder(bytes).put(std::string(sent.payload_bytes, 'x'));
+    const carrier::Reading reading{0, sent.at_us - rig.plant_time() + rig.now(), rig.now(), began};
+    carriers.core_at(kEdge1).on_gathered(gatherer.take(std::make_shared<std::string>(sent.from), bytes, reading),
+                                         rig.now());
+    waiting.pop_front();
+  }
+  EXPECT_THAT(carriers.reported.sheddings, ElementsAre(testing::FieldsAre("low", true)));
+}
+
 TEST_F(Overload, StallsOfTheHostShedNobody) {
   run(2 * kSecond, kSlow, true);
   EXPECT_THAT(carriers.reported.sheddings, IsEmpty());
+}
+
+// Two inlets take turns on a wire thread. One is kept up with, and the other's parcels wait ever longer.
+TEST(Shedding, AnInletThatFallsBehindIsAnOverloadUnlessItsThreadHasBeenStalled) {
+  for (const bool is_stalled : {false, true}) {
+    carrier::Report report;
+    carrier::Shedder shedder(report);
+    for (const auto& [chain, priority] : {std::pair("high", 7), {"low", 2}}) {
+      dataplane::Flow flow;
+      flow.holding = attached({.chain = chain, .priority = priority}).install(0).holding;
+      flow.period_us = kPeriod;
+      flow.places.emplace_back().message = sent_by(kCam);
+      shedder.sheds(flow, 0, 0);
+    }
+    for (Micros now = 0; now <= 60 * kMillisecond; now += kMillisecond) {
+      const Micros busy_since = is_stalled ? now : 0;
+      const carrier::Reading behind{1, now / 2, now, busy_since};
+      shedder.note_lateness({0, now, now, busy_since});
+      shedder.note_lateness(behind);
+      if (now >= 20 * kMillisecond) shedder.note_loss(behind);
+    }
+    ASSERT_EQ(report.sheddings.size(), is_stalled ? 0 : 1);
+    EXPECT_TRUE(is_stalled || report.sheddings[0].chain == "low");
+  }
 }
 
 TEST(Shedding, TimersThatAreOnlyDueTogetherAreNoOverloadButEverLaterOnesAre) {

@@ -24,7 +24,7 @@ struct Party {
   std::string open(std::string packet) {
     const auto opened = sealer.open(packet);
     if (!opened) return "refused";
-    return std::string(address_in(opened->from)) + " " + std::string(opened->bytes.begin(), opened->bytes.end());
+    return std::string(address_in(*opened->from)) + " " + std::string(opened->bytes.begin(), opened->bytes.end());
   }
 
   KeyPair keys;

@@ -69,6 +69,35 @@ void Machine::send(const std::string& to, const net::DatagramRoute& route, std::
   send_(to, std::string(head).append(reinterpret_cast<const char*>(payload.data()), payload.size()));
 }
 
+void Machine::add_landing(const carrier::Landing& landing) {
+  if (landing.most_bytes > kFramePayload && !inlets_.contains(landing.from))
+    inlets_.emplace(landing.from,
+                    Inlet{inlets_.size(), carrier::Gatherer(std::bind_front(&Machine::buffer_for, this))});
+  if (const auto inlet = inlets_.find(landing.from); inlet != inlets_.end()) inlet->second.gatherer.expect(landing);
+}
+
+void Machine::remove_landings(GrantId grant) {
+  for (auto& [from, inlet] : inlets_) inlet.gatherer.forget(grant);
+}
+
+// The gatherers run ahead of the carrier, as their threads do.
+void Machine::read_parcels() {
+  const Micros now = process_.now();
+  const auto parcels = std::exchange(parcels_, {});
+  std::vector<std::optional<carrier::Gathered>> haul;
+  for (const auto& [from, came, parcel] : parcels) {
+    haul.emplace_back();
+    if (const auto inlet = inlets_.find(from); inlet != inlets_.end()) {
+      auto& [number, gatherer] = inlet->second;
+      haul.back() = gatherer.take(std::make_shared<std::string>(from), parcel, {number, came, now, now});
+    }
+  }
+  for (auto gathered = haul.begin(); const auto& [from, came, parcel] : parcels) {
+    *gathered ? core_.on_gathered(**gathered, now) : core_.on_parcel(from, parcel, now, now - came);
+    ++gathered;
+  }
+}
+
 std::size_t Machine::ready(const Program& program) const {
   const auto found = crews_.find(program);
   return found == crews_.end() ? 0 : found->second.free_at.size();
@@ -162,7 +191,7 @@ void Machine::wake(Micros at) {
 
 void Machine::run() {
   const Micros now = process_.now();
-  for (const auto& [from, came, parcel] : std::exchange(parcels_, {})) core_.on_parcel(from, parcel, now, now - came);
+  read_parcels();
   for (; !stuck_at_.empty() && stuck_at_.begin()->first <= now; stuck_at_.erase(stuck_at_.begin()))
     set_ready(stuck_at_.begin()->second, 0);
   for (; !dies_at_.empty() && dies_at_.begin()->first <= now; dies_at_.erase(dies_at_.begin())) {

@@ -44,6 +44,11 @@ class Machine final : private carrier::Host, private carrier::Network {
     std::vector<attachment::Turn> batch;  // so far
     bool has_hung = false;
   };
+  // As in agent_host::Inlets, but for each neighbour whose messages can take more than one packet.
+  struct Inlet {
+    std::size_t number = 0;
+    carrier::Gatherer gatherer;
+  };
   struct Answer {
     attachment::Program program;
     attachment::Done done;
@@ -52,6 +57,8 @@ class Machine final : private carrier::Host, private carrier::Network {
   Micros flush() override { return process_.now(); }
   void send(const std::string& to, const net::DatagramRoute& route, std::string_view head,
             std::span<const std::byte> payload) override;
+  void add_landing(const carrier::Landing& landing) override;
+  void remove_landings(GrantId grant) override;
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
   void call(const attachment::Program& program, attachment::Turn turn) override;
   void deliver(const attachment::Program& sink, attachment::Result result) override;
@@ -64,6 +71,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   void set_ready(const attachment::Program& program, std::size_t processes);
   void crash(const attachment::Program& program, Micros at);
   void wake(Micros at);
+  void read_parcels();
   void run();
 
   World& world_;
@@ -72,6 +80,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   NodeIndex node_;
   Send send_;
   carrier::Carrier core_;
+  std::map<std::string, Inlet> inlets_;
   std::map<attachment::Program, Crew> crews_;
   std::vector<Micros> lane_free_at_;
   // All times are the host's.

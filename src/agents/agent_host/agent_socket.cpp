@@ -154,11 +154,13 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     while (true) {
       const int count = recvmmsg(socket, in_.data(), kBatch, MSG_DONTWAIT, nullptr);
       arrivals_.read();
+      FloodGuard::Tally tally;
       for (int i = 0; i < count; ++i) {
-        open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), take);
+        open({packets_[i].data(), in_[i].msg_len}, arrivals_.arrival_of(in_[i].msg_hdr), tally, take);
         in_[i].msg_hdr.msg_controllen = sizeof(Stamp);
       }
       const Micros now = monotonic_now();
+      guard_->count(tally);
       guard_->poll(now);
       if (count < static_cast<int>(kBatch)) return true;
       if (now >= until) return false;
@@ -190,11 +192,12 @@ class AgentSocket::State : public std::enable_shared_from_this<State> {
     swept_at_ = now;
   }
 
-  void open(std::span<char> packet, Micros arrived, Take take) {
-    guard_->note_message(FloodGuard::label_of(packet));
+  void open(std::span<char> packet, Micros arrived, FloodGuard::Tally& tally, Take take) {
+    FloodGuard::Tally::Count& count = tally.of(FloodGuard::label_of(packet));
+    ++count.begun;
     if (const auto opened = sealer_->open(packet)) {
-      guard_->vouch(FloodGuard::label_of(packet), opened->newly_sent);
-      take(opened->from, {opened->bytes.data(), opened->bytes.size()}, arrived);
+      count.vouched += opened->newly_sent;
+      take(*opened->from, {opened->bytes.data(), opened->bytes.size()}, arrived);
     } else {
       ++unopened;
     }

@@ -35,8 +35,9 @@ constexpr Micros kLongestStretch = 200;
 constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
 // The core stays awake for so long after a timer is due, by when the thread has set its next.
 constexpr Micros kTimeToWake = 500;
-constexpr int kRealTimePriority = 20;    // below the kernel's interrupt threads
-constexpr std::size_t kMostCopiers = 4;  // which copy about as fast as memory can
+constexpr int kRealTimePriority = 20;        // below the kernel's interrupt threads
+constexpr std::size_t kMostCopiers = 4;      // which copy about as fast as memory can
+constexpr std::size_t kMostWireThreads = 8;  // which take in more than a card of 100 Gbit/s brings
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
 bool ask_for_exact_timers() {
@@ -88,6 +89,8 @@ class Runner final : private carrier::Host, private carrier::Network {
           carrier_.on_parcel(from, bytes, monotonic_now(), waited_us);
         });
       }
+      socket_.read_inlets(ready.inlets,
+                          [this](const carrier::Gathered& parcel) { carrier_.on_gathered(parcel, monotonic_now()); });
       const Micros now = monotonic_now();
       const Micros late_us = now - std::exchange(due_, now);
       if (programs_ != nullptr && late_us > micros(timers::kTick)) programs_->excuse(Duration(late_us));
@@ -108,6 +111,7 @@ class Runner final : private carrier::Host, private carrier::Network {
     bool orders = false;
     bool parcels = false;
     bool programs = false;
+    bool inlets = false;
   };
 
   Ready wait() {
@@ -119,12 +123,14 @@ class Runner final : private carrier::Host, private carrier::Network {
     const Micros wait_us = std::clamp<Micros>(until - now, 0, kLongestSleep);
     due_ += wait_us;
     const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
-    std::array<pollfd, 4> watched{{{mailbox_.bell.get(), POLLIN},
+    std::array<pollfd, 5> watched{{{mailbox_.bell.get(), POLLIN},
                                    {socket_.descriptor(), POLLIN},
                                    {programs_ == nullptr ? -1 : programs_->descriptor(), POLLIN},
-                                   {socket_.side_descriptor(now), POLLIN}}};
+                                   {socket_.side_descriptor(now), POLLIN},
+                                   {socket_.inlets_descriptor(), POLLIN}}};
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
-    return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0};
+    return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0,
+            watched[4].revents != 0};
   }
 
   [[nodiscard]] bool has_report() {
@@ -160,7 +166,7 @@ class Runner final : private carrier::Host, private carrier::Network {
     move_to(all.silences, news.silences);
     move_to(all.testimonies, news.testimonies);
     all.vacated = std::max(all.vacated, std::exchange(news.vacated, 0));
-    all.packets_overflowed = socket_.overflows();
+    all.packets_overflowed = socket_.overflows() + socket_.inlet_overflows();
     all.counters = news.counters;
     all.parcels_unopened = socket_.unopened();
     all.parcels_unsent = socket_.unsent();
@@ -190,6 +196,8 @@ class Runner final : private carrier::Host, private carrier::Network {
     return monotonic_now();
   }
   void stay_awake(Micros until) override { keep_awake_.until(until + kTimeToWake); }
+  void add_landing(const carrier::Landing& landing) override { socket_.expect(landing); }
+  void remove_landings(GrantId grant) override { socket_.forget(grant); }
   void expect(const attachment::Program& program, const attachment::Room& room) override {
     if (programs_ != nullptr) programs_->expect(program, room);
   }
@@ -256,6 +264,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     mailbox_->stopping = true;
     eventfd_write(mailbox_->bell.get(), 1);
     thread_.join();
+    socket_.close();
   }
 
   void give(std::vector<carrier::Order> orders) {
@@ -312,7 +321,11 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
 
   void run() try {
     pthread_setname_np(pthread_self(), "carrier");
-    socket_.open(keys_, contact_);
+    // One core stays free for the keep-alives and the timers, however much comes in.
+    socket_.open(keys_, contact_, std::min(usable_cores() - 1, kMostWireThreads),
+                 [this](const attachment::Program& program, std::size_t size) {
+                   return programs_ ? programs_->buffer_for(program, size) : attachment::Buffer(size);
+                 });
     log(Level::info, "carrier_started", {{"real_time_priority", ask_for_exact_timers()}});
     Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr, states_ ? &*states_ : nullptr).run();
   } catch (const std::exception&) {

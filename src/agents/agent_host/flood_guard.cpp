@@ -38,24 +38,39 @@ void FloodGuard::add_neighbour(Label label) { has_changed_ |= neighbours_.try_em
 
 void FloodGuard::remove_neighbour(Label label) { has_changed_ |= neighbours_.erase(label) > 0; }
 
-void FloodGuard::note_message(Label label) {
-  const auto known = neighbours_.find(label);
-  Sender& sender = known == neighbours_.end() ? strangers_ : known->second;
-  if (++sender.forgeries < kMostForgeries || std::exchange(sender.is_suspect, true)) return;
-  has_changed_ = true;
-  if (!side_) open_side_socket();
+void FloodGuard::Tally::add(const Tally& other) {
+  for (const auto& [label, begun, vouched] : other.counts) {
+    Count& own = of(label);
+    own.begun += begun;
+    own.vouched += vouched;
+  }
+  unopened += other.unopened;
 }
 
-void FloodGuard::vouch(Label label, std::uint64_t messages) {
-  if (const auto known = neighbours_.find(label); known != neighbours_.end())
-    known->second.forgeries -= std::min(messages, known->second.forgeries);
+void FloodGuard::count(const Tally& tally) {
+  for (const auto& [label, begun, vouched] : tally.counts) {
+    const auto known = neighbours_.find(label);
+    Sender& sender = known == neighbours_.end() ? strangers_ : known->second;
+    sender.forgeries += begun;
+    sender.forgeries -= std::min(vouched, sender.forgeries);
+    if (sender.forgeries < kMostForgeries || std::exchange(sender.is_suspect, true)) continue;
+    has_changed_ = true;
+    if (side_.socket) continue;
+    side_ = open_twin();
+    log(Level::info, "stray_datagrams", {{"set_aside", static_cast<bool>(side_.socket)}});
+  }
+}
+
+void FloodGuard::steer(Label label, std::uint32_t index) {
+  neighbours_[label].socket = index;
+  tell_kernel();
 }
 
 void FloodGuard::read_aside(absl::FunctionRef<void(int)> read) {
-  if (!side_) return;
+  if (!side_.socket) return;
   const Micros began = monotonic_now();
   if (began < rests_until_) return;
-  read(side_.get());
+  read(side_.socket.get());
   rests_until_ = 2 * monotonic_now() - began;
 }
 
@@ -67,38 +82,44 @@ void FloodGuard::poll(Micros now) {
       if (std::exchange(sender.forgeries, 0) < kMostForgeries) has_changed_ |= std::exchange(sender.is_suspect, false);
     }
   }
-  if (std::exchange(has_changed_, false) && side_) tell_kernel();
+  if (std::exchange(has_changed_, false) && sockets_ > 1) tell_kernel();
 }
 
 // The port is shared only now that it is bound, so another agent that asks for it is still refused.
-void FloodGuard::open_side_socket() {
+FloodGuard::Twin FloodGuard::open_twin() {
   sockaddr_storage storage{};
   auto* address = reinterpret_cast<sockaddr*>(&storage);
   socklen_t size = sizeof storage;
   getsockname(socket_, address, &size);
-  Descriptor side(socket(storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  Descriptor twin(socket(storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const int on = 1;
-  for (const int one : {socket_, side.get()}) setsockopt(one, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
-  setsockopt(side.get(), SOL_SOCKET, SO_RCVBUF, &net::kDatagramBufferBytes, sizeof net::kDatagramBufferBytes);
-  copy_option(socket_, side.get(), SOL_SOCKET, SO_TIMESTAMPNS);
-  copy_option(socket_, side.get(), SOL_UDP, UDP_GRO);
-  if (side && bind(side.get(), address, size) == 0) side_ = std::move(side);
-  log(Level::info, "stray_datagrams", {{"set_aside", static_cast<bool>(side_)}});
+  for (const int one : {socket_, twin.get()}) setsockopt(one, SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+  setsockopt(twin.get(), SOL_SOCKET, SO_RCVBUF, &net::kDatagramBufferBytes, sizeof net::kDatagramBufferBytes);
+  copy_option(socket_, twin.get(), SOL_SOCKET, SO_TIMESTAMPNS);
+  copy_option(socket_, twin.get(), SOL_UDP, UDP_GRO);
+  if (!twin || bind(twin.get(), address, size) != 0) return {};
+  // Until it has a program, the kernel spreads the datagrams over all sockets.
+  tell_kernel();
+  return {std::move(twin), sockets_++};
 }
 
-// The program returns the index of a socket, in the order in which they were bound.
+// The program returns the index of a socket, in the order in which they were bound. Until there has been a flood,
+// nothing is set aside. The neighbours that have a twin come first, since they send the most.
 void FloodGuard::tell_kernel() const {
-  constexpr sock_filter kToMain = BPF_STMT(BPF_RET | BPF_K, 0);
-  constexpr sock_filter kAside = BPF_STMT(BPF_RET | BPF_K, 1);
+  const sock_filter others = BPF_STMT(BPF_RET | BPF_K, side_.index);
   std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
-                                 BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, sizeof(Label), 1, 0), kAside,
+                                 BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, sizeof(Label), 1, 0), others,
                                  BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0)};
-  for (const auto& [label, sender] : neighbours_) {
-    if (sender.is_suspect || steps.size() >= kMostSteps) continue;
-    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, boost::endian::endian_reverse(label), 0, 1));
-    steps.push_back(kToMain);
+  for (const bool has_twin : {true, false}) {
+    for (const auto& [label, sender] : neighbours_) {
+      if ((sender.socket != 0) != has_twin || sender.socket == side_.index || sender.is_suspect ||
+          steps.size() >= kMostSteps)
+        continue;
+      steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, boost::endian::endian_reverse(label), 0, 1));
+      steps.push_back(BPF_STMT(BPF_RET | BPF_K, sender.socket));
+    }
   }
-  steps.push_back(kAside);
+  steps.push_back(others);
   const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
   setsockopt(socket_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program);
 }

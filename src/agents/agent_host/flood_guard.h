@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 #include <cstdint>
 #include <span>
@@ -20,19 +21,45 @@ class FloodGuard {
   using Label = std::uint32_t;
   [[nodiscard]] static Label label_of(std::span<const char> datagram);
 
+  // What a reader has seen. It may be another thread.
+  struct Tally {
+    // A sealed message that has begun to come counts as a forgery until the neighbour vouches for it. An opened message
+    // shows how many more the neighbour has sent, so mere losses cast no suspicion.
+    struct Count {
+      Label label = 0;
+      std::uint64_t begun = 0;
+      std::uint64_t vouched = 0;
+    };
+
+    Count& of(Label label) {
+      return !counts.empty() && counts.back().label == label ? counts.back() : counts.emplace_back(Count{label});
+    }
+    void add(const Tally& other);
+
+    absl::InlinedVector<Count, 4> counts;
+    std::uint64_t unopened = 0;
+  };
+  // A further socket on the same port, and the kernel's number for it.
+  struct Twin {
+    Descriptor socket{-1};  // empty if it cannot be had
+    std::uint32_t index = 0;
+  };
+
   // The socket is bound, and must outlive this.
   explicit FloodGuard(int socket) : socket_(socket) {}
 
   void add_neighbour(Label label);
   void remove_neighbour(Label label);
 
-  // A sealed message has begun to come. It counts as a forgery until the neighbour vouches for it.
-  void note_message(Label label);
-  // An opened message has shown that the neighbour has sent so many more. So mere losses cast no suspicion.
-  void vouch(Label label, std::uint64_t messages);
+  void count(const Tally& tally);
+
+  // It must stay open for as long as this is used. It gets only the datagrams that are steered to it.
+  Twin open_twin();
+  // That neighbour's datagrams go to the twin with that index, unless they are being forged.
+  void steer(Label label, std::uint32_t index);
 
   // The side socket, or -1 if there is none or it has had its share of the time.
-  [[nodiscard]] int side_socket(Micros now) const { return now < rests_until_ ? -1 : side_.get(); }
+  [[nodiscard]] int side_socket(Micros now) const { return now < rests_until_ ? -1 : side_.socket.get(); }
   // Calls `read` with that socket, if any, and then rests it for as long as that took.
   void read_aside(absl::FunctionRef<void(int socket)> read);
 
@@ -44,13 +71,14 @@ class FloodGuard {
   struct Sender {
     std::uint64_t forgeries = 0;  // since the last review
     bool is_suspect = false;
+    std::uint32_t socket = 0;  // its index
   };
 
-  void open_side_socket();
   void tell_kernel() const;
 
   int socket_;
-  Descriptor side_;
+  std::uint32_t sockets_ = 1;
+  Twin side_;
   absl::flat_hash_map<Label, Sender> neighbours_;
   Sender strangers_;
   Micros review_at_ = -kNever;

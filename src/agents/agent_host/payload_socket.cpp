@@ -1,17 +1,14 @@
 #include "agent_host/payload_socket.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <netinet/udp.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
-#include <bit>
-#include <cstring>
 #include <deque>
 
 #include "agent_host/flood_guard.h"
-#include "base/check.h"
+#include "agent_host/inlets.h"
+#include "agent_host/parcel_reader.h"
 #include "frames/message.h"
 #include "model/timers.h"
 #include "net/credentials.h"
@@ -21,11 +18,6 @@
 namespace hollowmere::agent_host {
 namespace {
 
-constexpr std::size_t kBatch = 4;
-// Either is about 0.1 ms of work, after which a timer gets its turn.
-constexpr std::size_t kMostBatches = 12;
-constexpr std::size_t kEnoughBytes = 100'000;
-constexpr std::size_t kMostRead = 65'536;
 // A stock buffer holds 0.3 ms of a link of 10 Gbit/s.
 constexpr Micros kRetryAfter = 100;
 // As for a host that does not answer. No frame that is so late is still of use.
@@ -35,39 +27,6 @@ static_assert(carrier::kSealOverheadBytes == net::kSealBytes);
 static_assert(kFramePayload - carrier::body_bytes(kFramePayload) + net::kSealBytes + carrier::kUsualParcelHead ==
               kPacketHeaders);
 static_assert(carrier::kMostParcelHead + carrier::kMostParcelPayload + net::kSealBytes <= carrier::kMostSealedBytes);
-
-struct alignas(cmsghdr) Control {
-  std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> bytes;
-};
-
-// What the kernel says of one read.
-struct Remarks {
-  std::size_t datagram_bytes = 0;  // of the datagrams that it has joined
-  Micros waited_us = 0;
-  std::uint32_t overflows = 0;  // of its socket, until it came
-};
-
-Remarks remarks_on(mmsghdr& message) {
-  Remarks remarks{message.msg_len};
-  for (cmsghdr* one = CMSG_FIRSTHDR(&message.msg_hdr); one != nullptr; one = CMSG_NXTHDR(&message.msg_hdr, one)) {
-    if (one->cmsg_level == SOL_UDP) {
-      int bytes = 0;
-      std::memcpy(&bytes, CMSG_DATA(one), sizeof bytes);
-      remarks.datagram_bytes = bytes;
-    } else if (one->cmsg_type == SO_RXQ_OVFL) {
-      std::memcpy(&remarks.overflows, CMSG_DATA(one), sizeof remarks.overflows);
-    } else {
-      timespec came{};
-      timespec now{};
-      std::memcpy(&came, CMSG_DATA(one), sizeof came);
-      clock_gettime(CLOCK_REALTIME, &now);
-      // The stamp is by the wall clock, which may have stepped. That can only excuse a host's lateness, or fail to.
-      const Micros waited_us = (now.tv_sec - came.tv_sec) * kSecond + (now.tv_nsec - came.tv_nsec) / 1'000;
-      remarks.waited_us = std::clamp<Micros>(waited_us, 0, kSecond);
-    }
-  }
-  return remarks;
-}
 
 }  // namespace
 
@@ -87,29 +46,35 @@ struct PayloadSocket::Neighbour {
 struct PayloadSocket::Write {
   std::string address;
   net::DatagramRoute route;
-  std::string packets;
+  std::vector<char> packets = std::vector<char>(carrier::kMostCutBytes);
+  std::size_t bytes = 0;  // of those that are in use
   std::uint64_t parcels = 0;
 };
 
 struct PayloadSocket::Open {
-  Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host)
+  Open(net::KeyPair& keys, const std::string& contact, int descriptor, const std::string& host,
+       std::size_t wire_threads, carrier::Gatherer::BufferFor buffer_for)
       : sealer(keys, contact, net::Purpose::payloads),
         sender(loop, descriptor, boost::asio::ip::make_address(host)),
-        guard(descriptor) {}
+        guard(descriptor),
+        inlets(sealer, guard, wire_threads, std::move(buffer_for)),
+        main{descriptor} {}
 
   net::Loop loop;  // never turned: it only owns the sender's sockets
   net::Sealer sealer;
   net::DatagramSender sender;
   FloodGuard guard;
+  Inlets inlets;
+  Inlets::Haul haul;
   absl::flat_hash_map<std::string, Neighbour> neighbours;
   std::vector<Write> writes;  // they keep their memory, so only the first few are in use
   std::size_t writes_in_use = 0;
   Micros retry_at = kNever;
-  carrier::Reassembly reassembly;
-  carrier::Reassembly side_reassembly;  // so that a flood's unfinished parcels push out no others
+  ParcelReader reader{sealer};
+  ParcelReader::Socket main;
+  ParcelReader::Socket side;  // a flood's unfinished parcels push out no others
   std::array<char, carrier::kMostSealedBytes> sealed;
   std::array<char, carrier::kMostCutBytes> cut;
-  std::array<std::array<char, kMostRead>, kBatch> packets;
 };
 
 PayloadSocket::PayloadSocket(net::Loop& loop, const net::Address& listen) {
@@ -121,14 +86,20 @@ PayloadSocket::PayloadSocket(net::Loop& loop, const net::Address& listen) {
 
 PayloadSocket::~PayloadSocket() = default;
 
-void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact) {
-  open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_);
-  const int on = 1;
-  CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on) == 0);
-  CHECK(setsockopt(descriptor(), SOL_SOCKET, SO_RXQ_OVFL, &on, sizeof on) == 0);
-  // Without it, each packet comes by itself.
-  setsockopt(descriptor(), SOL_UDP, UDP_GRO, &on, sizeof on);
+void PayloadSocket::open(net::KeyPair& keys, const std::string& own_contact, std::size_t wire_threads,
+                         carrier::Gatherer::BufferFor buffer_for) {
+  open_ = std::make_unique<Open>(keys, own_contact, descriptor(), host_, wire_threads, std::move(buffer_for));
+  ParcelReader::set_up(descriptor());
 }
+
+void PayloadSocket::close() { open_.reset(); }
+
+void PayloadSocket::expect(const carrier::Landing& landing) {
+  if (const auto from = open_->neighbours.find(landing.from); from != open_->neighbours.end())
+    open_->inlets.expect(net::Sealer::label_of(*from->second.peer), landing);
+}
+
+void PayloadSocket::forget(GrantId grant) { open_->inlets.forget(grant); }
 
 void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
   auto former = std::exchange(open_->neighbours, {});
@@ -143,6 +114,7 @@ void PayloadSocket::set_neighbours(const std::vector<std::string>& contacts) {
   }
   for (const auto& [text, neighbour] : former) {
     open_->guard.remove_neighbour(net::Sealer::label_of(*neighbour.peer));
+    open_->inlets.remove_neighbour(net::Sealer::label_of(*neighbour.peer));
     open_->sealer.forget(text);
   }
 }
@@ -155,8 +127,8 @@ void PayloadSocket::send(const std::string& to, const net::DatagramRoute& route,
   Neighbour& far = neighbour->second;
   const std::array parts{head, std::string_view(reinterpret_cast<const char*>(payload.data()), payload.size())};
   const auto sealed = std::span(open.sealed).first(open.sealer.seal(*far.peer, parts, open.sealed));
+  if (route.is_reserved) return gather(far.address, route, sealed);
   const std::string_view packets(open.cut.data(), carrier::cut_into_packets(sealed, route.mtu, open.cut));
-  if (route.is_reserved) return gather(far.address, route, packets);
   const Micros now = monotonic_now();
   const bool may_wait = route.dscp == 0;
   if (may_wait) send_backlog(far, now);
@@ -171,7 +143,7 @@ void PayloadSocket::send(const std::string& to, const net::DatagramRoute& route,
   open.retry_at = std::min(open.retry_at, now + kRetryAfter);
 }
 
-void PayloadSocket::gather(const std::string& address, const net::DatagramRoute& route, std::string_view packets) {
+void PayloadSocket::gather(const std::string& address, const net::DatagramRoute& route, std::span<const char> sealed) {
   std::vector<Write>& writes = open_->writes;
   std::size_t index = 0;
   while (index < open_->writes_in_use && (writes[index].route != route || writes[index].address != address)) ++index;
@@ -181,18 +153,18 @@ void PayloadSocket::gather(const std::string& address, const net::DatagramRoute&
     writes[index].route = route;
   }
   Write& write = writes[index];
-  if (write.packets.size() + packets.size() > carrier::kMostCutBytes) finish(write);
-  write.packets += packets;
+  if (write.bytes + carrier::cut_bytes(sealed.size(), route.mtu) > write.packets.size()) finish(write);
+  write.bytes += carrier::cut_into_packets(sealed, route.mtu, std::span(write.packets).subspan(write.bytes));
   ++write.parcels;
-  if (packets.size() % carrier::datagram_bytes(route.mtu) != 0) finish(write);
+  if (write.bytes % carrier::datagram_bytes(route.mtu) != 0) finish(write);
 }
 
 void PayloadSocket::finish(Write& write) {
   if (write.parcels == 0) return;
-  if (open_->sender.send_cut(write.address, write.route, write.packets, carrier::datagram_bytes(write.route.mtu),
-                             monotonic_now()) != 0U)
+  if (open_->sender.send_cut(write.address, write.route, {write.packets.data(), write.bytes},
+                             carrier::datagram_bytes(write.route.mtu), monotonic_now()) != 0U)
     unsent_ += write.parcels;
-  write.packets.clear();
+  write.bytes = 0;
   write.parcels = 0;
 }
 
@@ -228,53 +200,37 @@ Micros PayloadSocket::next_poll(Micros now) const { return std::min(open_->retry
 int PayloadSocket::side_descriptor(Micros now) const { return open_->guard.side_socket(now); }
 
 void PayloadSocket::read(Take take) {
-  read_from(descriptor(), take);
-  open_->guard.read_aside([&](int socket) { read_from(socket, take); });
+  Open& open = *open_;
+  FloodGuard::Tally tally;
+  const auto hand_over = [&](const net::Sealer::Opened& opened, Micros waited_us) {
+    take(*opened.from, {opened.bytes.data(), opened.bytes.size()}, waited_us);
+  };
+  open.reader.read(open.main, tally, hand_over);
+  open.guard.read_aside([&](int socket) {
+    open.side.descriptor = socket;
+    open.reader.read(open.side, tally, hand_over);
+  });
+  count(tally);
+}
+
+int PayloadSocket::inlets_descriptor() const { return open_->inlets.descriptor(); }
+
+void PayloadSocket::read_inlets(bool has_rung, absl::FunctionRef<void(const carrier::Gathered&)> take) {
+  Inlets::Haul& haul = open_->haul;
+  open_->inlets.take(has_rung, haul);
+  if (haul.since == kNever) return;
+  for (const carrier::Gathered& parcel : haul.parcels) take(parcel);
+  inlet_overflows_ += haul.overflows;
+  count(haul.tally);
+  haul.clear();
+}
+
+void PayloadSocket::count(const FloodGuard::Tally& tally) {
+  unopened_ += tally.unopened;
+  open_->guard.count(tally);
   open_->guard.poll(monotonic_now());
 }
 
-void PayloadSocket::read_from(int socket, Take take) {
-  std::size_t bytes = 0;
-  for (std::size_t batch = 0; batch < kMostBatches && bytes < kEnoughBytes; ++batch) {
-    if (!read_batch(socket, take, bytes)) return;
-  }
-}
-
-bool PayloadSocket::read_batch(int socket, Take take, std::size_t& bytes) {
-  Open& open = *open_;
-  std::array<iovec, kBatch> parts{};
-  std::array<Control, kBatch> controls{};
-  std::array<mmsghdr, kBatch> messages{};
-  for (std::size_t i = 0; i < kBatch; ++i) {
-    parts[i] = {open.packets[i].data(), kMostRead};
-    messages[i].msg_hdr = {
-        .msg_iov = &parts[i], .msg_iovlen = 1, .msg_control = &controls[i], .msg_controllen = sizeof(Control)};
-  }
-  const int count = recvmmsg(socket, messages.data(), kBatch, MSG_DONTWAIT, nullptr);
-  for (int i = 0; i < count; ++i) {
-    bytes += messages[i].msg_len;
-    const auto [step, waited_us, overflows] = remarks_on(messages[i]);
-    if (socket == descriptor()) overflows_ = overflows;
-    std::span rest = std::span(open.packets[i]).first(messages[i].msg_len);
-    do {
-      const std::span datagram = rest.first(std::min(rest.size(), step));
-      rest = rest.subspan(datagram.size());
-      take_datagram(socket, datagram, waited_us, take);
-    } while (!rest.empty());
-  }
-  return count == static_cast<int>(kBatch);
-}
-
-void PayloadSocket::take_datagram(int socket, std::span<char> datagram, Micros waited_us, Take take) {
-  const FloodGuard::Label label = FloodGuard::label_of(datagram);
-  const auto [parcel, continues_a_parcel] =
-      (socket == descriptor() ? open_->reassembly : open_->side_reassembly).add(datagram);
-  if (!continues_a_parcel) open_->guard.note_message(label);
-  if (parcel.empty()) return;
-  const auto opened = open_->sealer.open(parcel);
-  if (!opened) return void(++unopened_);
-  open_->guard.vouch(FloodGuard::label_of(parcel), opened->newly_sent);
-  take(opened->from, {opened->bytes.data(), opened->bytes.size()}, waited_us);
-}
+std::uint32_t PayloadSocket::overflows() const { return open_->main.overflows; }
 
 }  // namespace hollowmere::agent_host

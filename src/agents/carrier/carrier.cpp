@@ -40,6 +40,7 @@ class Carrier::Parts {
 
   void obey(const Order& order, Micros now);
   void on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us);
+  void on_gathered(const Gathered& gathered, Micros now);
   void on_programs(attachment::Events events, Micros now);
   void on_overflow(Micros now);
   bool step(Micros now);
@@ -142,6 +143,7 @@ void Carrier::Parts::take(const protocol::Slice& slice) {
   table_.fabric.configure(slice, now_);
   stints_.configure(slice);
   table_.flows.resolve(now_);
+  for (const Flow* flow : table_.flows.all()) arrivals_.expect(*flow);
 }
 
 void Carrier::Parts::take(const dataplane::Fault& fault) try {
@@ -162,6 +164,7 @@ void Carrier::Parts::take(const protocol::Install& install) {
   if (ending) flow.holding = *ending;
   note_install(table_.flows, flow, install.rescue);
   rooms_.add(flow);
+  arrivals_.expect(flow);
   if (!has_served_) calls_.inherit(flow, now_);
   outlets_.install(flow, install.at_us, now_);
 }
@@ -194,6 +197,7 @@ void Carrier::Parts::take(const protocol::Remove& remove) {
   if (flow == nullptr) return;
   forwarder_.remove(remove.grant, remove.at_us, now_);
   rooms_.remove(remove.grant);
+  network_.remove_landings(remove.grant);
   outlets_.remove(*flow, now_);
 }
 
@@ -230,6 +234,23 @@ void Carrier::Parts::on_parcel(std::string_view from, std::string_view bytes, Mi
   } catch (const DecodeError&) {
     ++report_.counters.parcels_refused;
   }
+}
+
+// Each inlet has a buffer of its own, and together they can hold more than the frames have time for. So a frame that is
+// read too late counts as a loss too.
+void Carrier::Parts::on_gathered(const Gathered& gathered, Micros now) try {
+  const Reading& reading = gathered.reading;
+  set_time(now);
+  shedder_.note_lateness(reading);
+  if (reading.follows_overflow) {
+    shedder_.note_loss(reading);
+    arrivals_.on_overflow();
+  }
+  if (!gathered.parcel) return void(++report_.counters.parcels_refused);
+  if (arrivals_.take(*gathered.from, *gathered.parcel, reading.came + table_.clock.offset_us))
+    shedder_.note_loss(reading);
+} catch (const DecodeError&) {
+  ++report_.counters.parcels_refused;
 }
 
 void Carrier::Parts::on_overflow(Micros now) {
@@ -304,6 +325,7 @@ void Carrier::obey(const Order& order, Micros now) { parts_->obey(order, now); }
 void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us) {
   parts_->on_parcel(from, bytes, now, waited_us);
 }
+void Carrier::on_gathered(const Gathered& gathered, Micros now) { parts_->on_gathered(gathered, now); }
 void Carrier::on_programs(attachment::Events events, Micros now) { parts_->on_programs(std::move(events), now); }
 void Carrier::on_overflow(Micros now) { parts_->on_overflow(now); }
 bool Carrier::step(Micros now) { return parts_->step(now); }

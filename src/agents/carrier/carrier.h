@@ -15,6 +15,7 @@
 #include "frames/host.h"
 #include "frames/message.h"
 #include "frames/orders.h"
+#include "wire/gatherer.h"
 #include "wire/network.h"
 
 namespace hollowmere::carrier {
@@ -36,6 +37,8 @@ class Carrier {
   // `from` is a neighbour that has proven who it is, named as in the Slice. `waited_us` is how long before `now` it
   // came.
   void on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us = 0);
+  // The same for a parcel that another thread has read. Those of one inlet come in the order in which they were read.
+  void on_gathered(const Gathered& gathered, Micros now);
   void on_programs(attachment::Events events, Micros now);
   // The host has dropped packets that were not read in time. Call it before the first parcel that came after them.
   void on_overflow(Micros now);

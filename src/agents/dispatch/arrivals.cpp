@@ -21,17 +21,28 @@ void Arrivals::on_overflow() {
   traffic_.excuse_gaps();
 }
 
-void Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us) {
+void Arrivals::expect(const Flow& flow) {
+  for (std::uint32_t place = 0; place < flow.places.size() && !flow.removed(); ++place) {
+    if (const Port* entry = flow.places[place].entry; entry != nullptr && entry->channel != nullptr)
+      network_.add_landing(
+          {flow.holding.id, place, entry->channel->address(), most_bytes(flow, place), reader_at(flow, place)});
+  }
+}
+
+bool Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us) {
   const Moment& now = table_.now;
   const ParcelHead& head = parcel.head;
   const Frame& frame = head.label.frame;
   const Port* port = table_.fabric.port_named(head.link);
   const bool is_test = frame.grant == 0;
   if (leads_to(port, from) && (head.number != 0 || is_test)) traffic_.note_arrival(port->out, head.number, now.local);
-  if (head.is_notice && parcel.payload.empty()) return parts_.overload.take_refusal(from, frame);
-  if (head.is_notice) return parts_.witnessing.take_notice(from, frame, parcel.payload);
+  if (head.is_notice) {
+    parcel.payload.empty() ? parts_.overload.take_refusal(from, frame)
+                           : parts_.witnessing.take_notice(from, frame, parcel.payload);
+    return false;
+  }
   Flow* flow = table_.flow_at_place(frame);
-  if (flow == nullptr) return;
+  if (flow == nullptr) return false;
   flow->parcel_local = now.local;
   const Port* entry = flow->places[frame.hop].entry;
   if (!leads_to(entry, from)) throw DecodeError("a parcel is from the wrong neighbour");
@@ -47,6 +58,9 @@ void Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us)
         (entry->is_one_way || !parts_.injector.is_lost_on(*entry)))
       dispatcher_.cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);
   }
+  if (frame.fate != Fate::on_time || head.offset + parcel.payload.size() != head.size) return false;
+  const Micros last_us = last_chance(*flow, frame, frame.hop, table_.slot_us());
+  return came_us <= last_us && last_us < now.plant;
 }
 
 Inbox::Messages Arrivals::messages_ended_by(const Flow& flow, const Parcel& parcel) {
@@ -57,7 +71,7 @@ Inbox::Messages Arrivals::messages_ended_by(const Flow& flow, const Parcel& parc
       (overflow_us_ >= frame.release_us && inbox_.has_gap_before(head))) {
     if (inbox_.give_up(flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
   } else if (frame.fate == Fate::on_time && table_.now.plant <= deadline_of(flow, head.label)) {
-    messages = inbox_.add(flow, head, parcel.payload);
+    messages = inbox_.add(flow, parcel);
     // The rest of a paced message follows in many small parcels, for each of which a sleeping core would have to wake.
     if (messages.empty() && flow.places[frame.hop].entry->way) network_.stay_awake(table_.now.local);
   } else if (head.same_as != 0 || head.offset + parcel.payload.size() == head.size) {

@@ -15,8 +15,11 @@ class Arrivals {
   Arrivals(const Dispatcher::Parts& parts, Dispatcher& dispatcher, Traffic& traffic, Host& host, Network& network)
       : parts_(parts), dispatcher_(dispatcher), traffic_(traffic), network_(network), inbox_(host) {}
 
-  // It came at that plant time. Throws DecodeError if it does not fit the table.
-  void take(std::string_view from, const Parcel& parcel, Micros came_us);
+  // Tells the network where the flow's messages will come in. Call it again when the neighbours have changed.
+  void expect(const Flow& flow);
+  // It came at that plant time. Returns whether it ends a message that came in time, but has been read too late.
+  // Throws DecodeError if it does not fit the table.
+  bool take(std::string_view from, const Parcel& parcel, Micros came_us);
   // As Carrier's call of the same name.
   void on_overflow();
   void sweep();

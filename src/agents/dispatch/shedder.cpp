@@ -9,8 +9,6 @@
 namespace hollowmere::carrier {
 namespace {
 
-// While the thread is at work, it turns to each line at least so often.
-constexpr Micros kLongestRound = 400;
 // Losses that are closer than the first have one cause, and those further apart than the second are unrelated.
 constexpr Micros kOneLoss = 15 * kMillisecond;
 constexpr Micros kRelatedLosses = 1'100 * kMillisecond;
@@ -50,17 +48,33 @@ bool Shedder::sheds(const Flow& flow, std::size_t place, Micros now) {
   return chain.is_shed;
 }
 
+void Shedder::Lateness::note(Micros new_late_us, Micros now, Micros busy_since) {
+  const Micros before = std::exchange(noted, now);
+  const Micros growth_us = std::min(new_late_us - std::exchange(late_us, new_late_us), now - before);
+  by_work_us = std::clamp<Micros>(by_work_us + (before >= busy_since ? growth_us : 0), 0, late_us);
+}
+
 void Shedder::note_lateness(Line line, Micros late_us, Micros now) {
-  Lateness& own = lines_[line];
-  const Micros since_us = now - std::exchange(own.noted, now);
-  const Micros growth_us = std::min(late_us - std::exchange(own.late_us, late_us), since_us);
-  own.by_work_us = std::clamp<Micros>(own.by_work_us + (since_us <= kLongestRound ? growth_us : 0), 0, late_us);
+  lines_[line].note(late_us, now, now - kLongestRound);
+}
+
+void Shedder::note_lateness(const Reading& reading) {
+  if (reading.inlet >= inlets_.size()) inlets_.resize(reading.inlet + 1);
+  inlets_[reading.inlet].note(std::max<Micros>(reading.read - reading.came, 0), reading.read, reading.busy_since);
 }
 
 void Shedder::note_loss(Line line, Micros now) {
   // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
-  if (line == timers && lines_[line].late_us <= kLongestRound) return;
-  if (2 * lines_[line].by_work_us <= lines_[line].late_us || now - last_loss_ < kOneLoss || now < settled_) return;
+  if (line != timers || lines_[line].late_us > kLongestRound) count_loss(lines_[line], now);
+}
+
+void Shedder::note_loss(const Reading& reading) {
+  // A loss with so little lateness is the doing of the carrier's own thread.
+  if (inlets_[reading.inlet].late_us > kLongestRound) count_loss(inlets_[reading.inlet], reading.read);
+}
+
+void Shedder::count_loss(const Lateness& line, Micros now) {
+  if (2 * line.by_work_us <= line.late_us || now - last_loss_ < kOneLoss || now < settled_) return;
   losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
   shed_some(now);
 }

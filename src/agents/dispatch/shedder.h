@@ -8,6 +8,7 @@
 
 #include "frames/message.h"
 #include "frames/orders.h"
+#include "wire/gatherer.h"
 
 namespace hollowmere::carrier {
 
@@ -27,6 +28,9 @@ class Shedder {
   void note_lateness(Line line, Micros late_us, Micros now);
   // That lateness has cost a frame, or a part of one.
   void note_loss(Line line, Micros now);
+  // The same two for the queues that other threads serve.
+  void note_lateness(const Reading& reading);
+  void note_loss(const Reading& reading);
 
  private:
   struct Lateness {
@@ -35,6 +39,9 @@ class Shedder {
     // The part that has built up little by little, while the thread was at work. The rest comes from stalls of the
     // host, which shedding would not prevent.
     Micros by_work_us = 0;
+
+    // The thread has been at work since `busy_since`.
+    void note(Micros new_late_us, Micros now, Micros busy_since);
   };
   struct Carried {
     std::string id;
@@ -48,6 +55,7 @@ class Shedder {
     Micros pause_us = 0;       // for which it was last shed
   };
 
+  void count_loss(const Lateness& line, Micros now);
   // The first to be shed comes first.
   [[nodiscard]] std::vector<Carried*> ranked(bool is_shed);
   void shed_some(Micros now);
@@ -56,6 +64,7 @@ class Shedder {
 
   Report& report_;
   std::array<Lateness, 2> lines_;
+  std::vector<Lateness> inlets_;
   absl::btree_map<ChainKey, Carried> chains_;
   Micros last_loss_ = -kNever;
   int losses_ = 0;            // in a row, each soon after the one before

@@ -7,7 +7,18 @@
 
 namespace hollowmere::carrier {
 
-Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string_view bytes) {
+std::optional<attachment::Program> reader_at(const Flow& flow, std::size_t place) {
+  if (flow.places[place].is_sink())
+    return {{attachment::Role::sink, flow.places[place].node->spec.id, flow.holding.spec->id}};
+  for (const std::size_t hop : flow.places[place].next) {
+    if (!flow.legs[hop].is_link) return stage_on(flow, hop);
+  }
+  return std::nullopt;
+}
+
+Inbox::Messages Inbox::add(const Flow& flow, const Parcel& parcel) {
+  const ParcelHead& head = parcel.head;
+  const std::string_view bytes = parcel.payload;
   const protocol::Frame& frame = head.label.frame;
   const std::size_t from = head.offset;
   const std::size_t to = from + bytes.size();
@@ -19,7 +30,7 @@ Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string
   Entry& entry = found->second;
   if (entry.is_given_up) return {};
   if (is_new) {
-    entry.payload = buffer_at(flow, flow.places[frame.hop], head.size);
+    entry.payload = buffer_for(flow, parcel);
     entry.missing = head.size;
     entry.lineage = head.lineage;
     expiries_.emplace(deadline_of(flow, head.label), found->first);
@@ -27,7 +38,7 @@ Inbox::Messages Inbox::add(const Flow& flow, const ParcelHead& head, std::string
   const auto overlaps = [&](const auto& part) { return from < part.second && part.first < to; };
   if (entry.payload.size() != head.size || (!is_new && bytes.empty()) || std::ranges::any_of(entry.filled, overlaps))
     throw DecodeError("a parcel does not fit the others of its message");
-  entry.payload.fill(from, std::as_bytes(std::span(bytes)));
+  if (parcel.message.data() != entry.payload.data()) entry.payload.fill(from, std::as_bytes(std::span(bytes)));
   if (!entry.filled.empty() && entry.filled.back().second == from) {
     entry.filled.back().second = to;
   } else {
@@ -54,13 +65,10 @@ bool Inbox::give_up(const Flow& flow, const ParcelHead& head) {
   return !std::exchange(found->second, {.is_given_up = true}).is_given_up;
 }
 
-attachment::Buffer Inbox::buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size) {
-  if (place.is_sink())
-    return host_.buffer_for({attachment::Role::sink, place.node->spec.id, flow.holding.spec->id}, size);
-  for (const std::size_t hop : place.next) {
-    if (!flow.legs[hop].is_link) return host_.buffer_for(stage_on(flow, hop), size);
-  }
-  return attachment::Buffer(size);
+attachment::Buffer Inbox::buffer_for(const Flow& flow, const Parcel& parcel) {
+  if (parcel.message.size() > 0) return parcel.message;
+  const std::optional<attachment::Program> reader = reader_at(flow, parcel.head.label.frame.hop);
+  return reader ? host_.buffer_for(*reader, parcel.head.size) : attachment::Buffer(parcel.head.size);
 }
 
 Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) {

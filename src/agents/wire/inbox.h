@@ -8,8 +8,12 @@
 
 #include "frames/host.h"
 #include "frames/message.h"
+#include "wire/parcel.h"
 
 namespace hollowmere::carrier {
+
+// The sink or stage that reads the messages at that place, if any does.
+std::optional<attachment::Program> reader_at(const Flow& flow, std::size_t place);
 
 // Puts messages together from their parcels, where their program will read them if that is next.
 class Inbox {
@@ -21,12 +25,11 @@ class Inbox {
   // Returns the messages that this parcel completes: its own, and the copies that sibling grants have named. The head
   // is of a live message on a hop of the flow that is here.
   // Throws DecodeError if the parcel does not fit the spec, or the others.
-  Messages add(const Flow& flow, const ParcelHead& head, std::string_view bytes);
+  Messages add(const Flow& flow, const Parcel& parcel);
   // Whether an earlier parcel of the message has not come.
   [[nodiscard]] bool has_gap_before(const ParcelHead& head) const;
   // Lets go of the message, and ignores its further parcels. Returns false if that was done already.
   bool give_up(const Flow& flow, const ParcelHead& head);
-  // Lets go of what has passed its deadline.
   // Lets go of the messages whose deadline has passed, and returns those of which only a part had come.
   std::vector<protocol::Frame> sweep(Micros now_plant);
   void clear() {
@@ -47,7 +50,7 @@ class Inbox {
     bool is_given_up = false;
   };
 
-  attachment::Buffer buffer_at(const Flow& flow, const Flow::Place& place, std::size_t size);
+  attachment::Buffer buffer_for(const Flow& flow, const Parcel& parcel);
   Messages copy_of_sibling(const Flow& flow, const ParcelHead& head);
 
   Host& host_;

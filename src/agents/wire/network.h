@@ -1,14 +1,26 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "attachment/attachments.h"
 #include "base/time.h"
+#include "frames/message.h"
 #include "net/datagram_route.h"
 
 namespace hollowmere::carrier {
+
+// Where a grant's messages from a neighbour are put together.
+struct Landing {
+  GrantId grant = 0;
+  std::uint32_t place = 0;
+  std::string from;
+  std::size_t most_bytes = 0;
+  std::optional<attachment::Program> program;  // that reads them there, if any
+};
 
 // What the carrier needs of the network. No call waits, or calls back.
 class Network {
@@ -22,6 +34,9 @@ class Network {
   // A paced packet is due to leave or to come at about that time of the host's clock, and must not find its core
   // asleep.
   virtual void stay_awake(Micros /*until*/) {}
+  // The network may have a Gatherer put those messages together, and give their parcels to Carrier::on_gathered.
+  virtual void add_landing(const Landing& /*landing*/) {}
+  virtual void remove_landings(GrantId /*grant*/) {}
 
  protected:
   ~Network() = default;

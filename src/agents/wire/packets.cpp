@@ -17,9 +17,9 @@ constexpr std::size_t kCountAt = 9;
 
 }  // namespace
 
-std::size_t cut_into_packets(std::span<const char> parcel, std::size_t mtu, std::span<char, kMostCutBytes> out) {
+std::size_t cut_into_packets(std::span<const char> parcel, std::size_t mtu, std::span<char> out) {
   CHECK(parcel.size() >= kSealOverheadBytes && parcel.size() <= kMostSealedBytes);
-  CHECK(mtu >= kFramePayload && mtu <= kLargestMtu);
+  CHECK(mtu >= kFramePayload && mtu <= kLargestMtu && cut_bytes(parcel.size(), mtu) <= out.size());
   const std::size_t full_count = (parcel.size() - 1) / body_bytes(mtu);
   const std::size_t last_bytes = parcel.size() - full_count * body_bytes(mtu);
   for (std::size_t index = 0; index <= full_count; ++index) {
@@ -33,7 +33,7 @@ std::size_t cut_into_packets(std::span<const char> parcel, std::size_t mtu, std:
                                            : parcel.first(last_bytes);
     std::memcpy(packet + kPacketHeadBytes, body.data(), body.size());
   }
-  return parcel.size() + (full_count + 1) * kPacketHeadBytes;
+  return cut_bytes(parcel.size(), mtu);
 }
 
 Reassembly::Progress Reassembly::add(std::span<char> datagram) {

@@ -30,15 +30,23 @@ constexpr std::size_t body_bytes(std::size_t mtu) { return datagram_bytes(mtu) -
 inline constexpr std::size_t kMostSealedBytes = kMostPackets * body_bytes(kFramePayload);
 inline constexpr std::size_t kMostCutBytes = kMostPackets * datagram_bytes(kFramePayload);
 
+constexpr std::size_t packets_for(std::size_t sealed, std::size_t mtu) {
+  return (sealed + body_bytes(mtu) - 1) / body_bytes(mtu);
+}
+// The length of all datagrams of a sealed parcel.
+constexpr std::size_t cut_bytes(std::size_t sealed, std::size_t mtu) {
+  return sealed + packets_for(sealed, mtu) * kPacketHeadBytes;
+}
+
 // The most that a parcel of so many bytes takes on a cable, once it is sealed and cut.
 constexpr std::int64_t parcel_wire_bytes(std::size_t bytes, std::size_t mtu) {
   const std::size_t sealed = bytes + kSealOverheadBytes;
-  const std::size_t packets = (sealed + body_bytes(mtu) - 1) / body_bytes(mtu);
-  return static_cast<std::int64_t>(sealed + packets * (kPacketHeadBytes + kIpAndUdpBytes + kFrameOverhead));
+  return static_cast<std::int64_t>(cut_bytes(sealed, mtu) +
+                                   packets_for(sealed, mtu) * (kIpAndUdpBytes + kFrameOverhead));
 }
 
 // Writes the sealed parcel's datagrams one after another, and returns their length. All but the last are full.
-std::size_t cut_into_packets(std::span<const char> parcel, std::size_t mtu, std::span<char, kMostCutBytes> out);
+std::size_t cut_into_packets(std::span<const char> parcel, std::size_t mtu, std::span<char> out);
 
 // Puts the parcels of all neighbours together again. Its memory is bounded: the oldest unfinished one makes room.
 class Reassembly {

@@ -12,6 +12,7 @@ struct Parcel {
   ParcelHead head;
   std::string_view payload;
   std::optional<protocol::HopEnds> dropped_on;
+  attachment::Buffer message;  // of its whole message, if the payload has been put in its place there
 };
 
 // The payload stays where it is. Throws DecodeError if the bytes make no sense.

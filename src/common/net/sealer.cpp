@@ -9,6 +9,7 @@
 #include <array>
 #include <bitset>
 #include <boost/endian/conversion.hpp>
+#include <mutex>
 
 #include "base/check.h"
 
@@ -145,7 +146,9 @@ class Sealer::Peer {
   std::uint64_t blocks = 0;
   std::uint64_t out_name = out.name();  // these two are those of the first keys
   std::uint64_t in_name = in.name();
+  InheritingMutex opening;  // for `in`, and the next two
   ReplayWindow taken;
+  bool is_forgotten = false;
 };
 
 Sealer::Sealer(KeyPair& keys, std::string own, Purpose purpose, std::uint64_t blocks_for_each_key)
@@ -166,23 +169,28 @@ Sealer::Peer* Sealer::meet(std::string_view contact) {
   const std::optional<Contact> far = parse_contact(contact);
   const std::optional<Secret> secret = far && contact != own_ ? agree(private_key_.get(), far->key) : std::nullopt;
   if (!secret) return nullptr;
-  auto peer = std::make_unique<Peer>(Peer{std::string(contact), *secret, Cipher(*secret, purpose_, own_, contact, true),
-                                          Cipher(*secret, purpose_, contact, own_, false), sealed_, blocks_});
+  std::shared_ptr<Peer> peer(new Peer{std::string(contact), *secret, Cipher(*secret, purpose_, own_, contact, true),
+                                      Cipher(*secret, purpose_, contact, own_, false), sealed_, blocks_});
   for (const auto& [name, greatest] : forgotten_) {
     if (name == peer->in_name) peer->taken.take_all_to(greatest);
   }
-  by_key_name_[peer->in_name] = peer.get();
+  const std::scoped_lock lock(mutex_);
+  by_key_name_[peer->in_name] = peer;
   return (peers_[std::string(contact)] = std::move(peer)).get();
 }
 
 void Sealer::forget(std::string_view contact) {
   const auto known = peers_.find(absl::string_view(contact.data(), contact.size()));
   if (known == peers_.end()) return;
-  const Peer& peer = *known->second;
-  forgotten_.emplace_back(peer.in_name, peer.taken.greatest());
+  const std::shared_ptr<Peer> peer = std::move(peers_.extract(known).mapped());
+  {
+    const std::scoped_lock lock(peer->opening);
+    peer->is_forgotten = true;
+    forgotten_.emplace_back(peer->in_name, peer->taken.greatest());
+  }
   if (forgotten_.size() > kMostForgotten) forgotten_.pop_front();
-  by_key_name_.erase(peer.in_name);
-  peers_.erase(known);
+  const std::scoped_lock lock(mutex_);
+  by_key_name_.erase(peer->in_name);
 }
 
 std::uint32_t Sealer::label_of(const Peer& from) { return static_cast<std::uint32_t>(from.in_name); }
@@ -215,15 +223,20 @@ bool Sealer::decrypt(Peer& from, std::uint64_t key, std::span<char> packet) cons
 
 std::optional<Sealer::Opened> Sealer::open(std::span<char> packet) {
   if (packet.size() < kSealBytes) return std::nullopt;
+  std::unique_lock finding(mutex_);
   const auto known = by_key_name_.find(boost::endian::load_little_u64(bytes_of(packet)));
   if (known == by_key_name_.end()) return std::nullopt;
-  Peer& from = *known->second;
+  const std::shared_ptr<Peer> peer = known->second;
+  finding.unlock();
+  Peer& from = *peer;
+  const std::scoped_lock lock(from.opening);
   const std::uint64_t counts = boost::endian::load_little_u64(bytes_of(packet.subspan(kNameBytes)));
   const std::uint64_t number = counts % (std::uint64_t{1} << kCountBits);
-  if (!from.taken.is_new(number) || !decrypt(from, counts >> kCountBits, packet)) return std::nullopt;
+  if (from.is_forgotten || !from.taken.is_new(number) || !decrypt(from, counts >> kCountBits, packet))
+    return std::nullopt;
   const std::uint64_t newly_sent = number - std::min(number, from.taken.greatest());
   from.taken.take(number);
-  return Opened{from.contact, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes), newly_sent};
+  return Opened{{peer, &from.contact}, packet.subspan(kSealHeadBytes, packet.size() - kSealBytes), newly_sent};
 }
 
 }  // namespace hollowmere::net

@@ -19,6 +19,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/inheriting_mutex.h"
 #include "net/contact.h"
 
 struct evp_pkey_st;
@@ -49,13 +50,13 @@ class KeyPair {
   std::atomic<unsigned> purposes_ = 0;  // that have had a Sealer
 };
 
-// Seals and opens one thread's datagrams.
+// Seals one thread's datagrams, so that no nonce is used twice. Any thread may open them meanwhile.
 class Sealer {
  public:
   class Peer;
   struct Opened {
-    std::string_view from;  // the sender's contact, valid until it is forgotten
-    std::span<char> bytes;  // inside the packet
+    std::shared_ptr<const std::string> from;  // the sender's contact
+    std::span<char> bytes;                    // inside the packet
     // How many it has sent since the latest that was opened before: 1 unless some are missing, or this was overtaken.
     std::uint64_t newly_sent = 0;
   };
@@ -87,8 +88,9 @@ class Sealer {
   std::string own_;
   Purpose purpose_;
   std::uint64_t blocks_for_each_key_;
-  absl::flat_hash_map<std::string, std::unique_ptr<Peer>> peers_;
-  absl::flat_hash_map<std::uint64_t, Peer*> by_key_name_;
+  absl::flat_hash_map<std::string, std::shared_ptr<Peer>> peers_;
+  InheritingMutex mutex_;  // for the next
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<Peer>> by_key_name_;
   // A neighbour that is met again has the same keys. It goes on from above all that was sent to anyone, and from
   // the last number that was taken from it.
   std::uint64_t sealed_ = 0;
