@@ -41,11 +41,23 @@ with keys that the controllers hand out, so an old agent never learns a new one'
 
 ## The fixture
 
-`tests/e2e/fixtures/passive-0.6.0` has 87 chains on a ring of four passive switches, with hosted devices, a trial, a waiting spec, a timed change and a state.
+`tests/e2e/fixtures/passive-0.6.0` has 88 chains on a ring of four passive switches, with hosted devices, a trial, a waiting spec, a timed change and a state.
 Of 120 random chains 82 fitted, so the plant is full, and a release that books more for a stored grant should lose one. One agent has all nodes, so the counter can go on only from that agent's file.
 
 ## Also gone
 
 - The outside checker excused release 0.2.0 during a rolling upgrade. Its rules now hold from the start of each run.
-- Repairs told an unexplained revocation by the ending of its message. It has a field now. A search found no other code that reads a state from a message.
+- Repairs told an unexplained revocation by the ending of its message. It has a field now. A search found only one other use of a message's words: the command line cuts a piece of advice off one.
 - 44 files of `bench/` that no page or test names, with 4,262 lines. Their last commit is 4665c882.
+
+## Checked by hand, with the program of 0.6.0
+
+| What | Result |
+|---|---|
+| Its agent calls this release's controller | Each logs that the other runs another release, with both wire formats. |
+| Its controller starts on a raised directory | It stops: "has format 6, and this version of Hollowmere reads up to format 5". |
+| It restores this release's backup | Refused: "the cluster uses feature version 6". |
+| Going back by `before-upgrade-1/` and `recover` | The chain from before the upgrade runs, and the later one is gone. |
+| `tests/faults/from_release.py` | No difference in 42 chains. |
+
+No test holds the first entry back to see that no agent is fed meanwhile.
