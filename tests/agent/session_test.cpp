@@ -23,6 +23,7 @@ class Sessions : public testing::Test {
     int hellos = 0;
     int acks = 0;
     bool owes_ack = false;
+    std::size_t relayed = 0;
     std::vector<HostTime> heartbeats;
   };
 
@@ -59,6 +60,7 @@ class Sessions : public testing::Test {
                           },
                           [&](const protocol::Heartbeat& heartbeat) {
                             controller.heartbeats.push_back(now);
+                            controller.relayed += heartbeat.links.relayed.size();
                             controller.owes_ack |= heartbeat.wants_ack;
                           },
                           [&](const protocol::Subscribe& subscription) {
@@ -110,6 +112,18 @@ TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneInEachLease) {
     EXPECT_EQ(controllers[index].acks, index == own() ? 70 : 10);
     EXPECT_EQ(controllers[index].hellos, 0);
   }
+}
+
+TEST_F(Sessions, N2260ControllersThatAreLateGetNoRelayedReports) {
+  links.relayed.resize(3);
+  run(100ms);
+  ASSERT_EQ(controllers[own()].relayed, 3);
+  all_offer(std::nullopt);
+  run(100ms);
+  for (Controller& controller : controllers) controller.relayed = 0;
+  session.note_news();
+  run(1s);
+  for (const Controller& controller : controllers) EXPECT_EQ(controller.relayed, 0);
 }
 
 TEST_F(Sessions, AllGetNewsAtOnceAndEveryHeartbeatWhileItsOwnIsSilent) {

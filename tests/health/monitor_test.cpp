@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <array>
 
+#include "health/passive_plants.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {
@@ -73,6 +74,13 @@ TEST_F(Offers, U19AControllerLearnsTheNewestKeyOfAnAgentThatOnlyAnotherHasHeard)
   ASSERT_EQ(monitors[0].relay_keys().of(edge)->low, 1);
   pass(400ms);
   for (const Monitor& monitor : monitors) EXPECT_EQ(monitor.relay_keys().of(edge)->low, 2);
+}
+
+TEST_F(Offers, N2262AFollowerKnowsTheWaysInUseSoThatItCanLeadAtOnce) {
+  tables = ledger::genesis(random_passive_plant(1), 1);
+  monitors[1].on_new_plant(tables);
+  pass(200ms);
+  EXPECT_TRUE(monitors[1].knows_way(probes_of(*tables.plant).all().front()));
 }
 
 TEST_F(Offers, NorDoesOneThatIsCutOffFromTheLeaderInEitherDirection) {

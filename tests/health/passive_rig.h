@@ -50,6 +50,7 @@ class PassiveRig {
     const WayWords words(in_use_, evidence, now, timers::kLeastPatience);
     const PassiveEvidence passive{words, bad_ways};
     const ledger::SetHealth set = judge(*plant, evidence, health, now, &passive);
+    readings = words.readings();
     next_ruling_ = std::min(now + timers::kHeartbeatEvery / 2, words.next_ripe().value_or(plant_time(kNever)));
     for (const auto& [part, condition, since_us] : set.verdicts) {
       health.edit(part) = {.condition = condition, .since_us = since_us};
@@ -95,6 +96,7 @@ class PassiveRig {
   std::set<PartIndex> ever_silent;
   std::set<Way> ever_bad;
   std::string story;  // the verdicts since the first fault
+  std::size_t readings = 0;  // of ways' words, in the last judgement
 
   bool devices_answer_pings = false;
 

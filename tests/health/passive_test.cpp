@@ -395,5 +395,19 @@ TEST(PassiveCampus, ALostBuildingFailsItsHostsAndClosesNothingOutsideIt) {
   EXPECT_TRUE(rig.all_is_healthy());
 }
 
+TEST(UnheardAgents, N2261AreJudgedWithoutReadingAllTheirWays) {
+  Cabling cabling;
+  const NodeIndex hub = cabling.add_switch();
+  for (int host = 0; host < 40; ++host) cabling.add_host(hub);
+  const PlantPtr plant = std::make_shared<const Plant>(std::move(cabling.layout));
+  const std::vector<Way> ways = all_ways_between_agents(*plant);
+  PassiveRig rig(plant, ways);
+  for (NodeIndex host = 1; host <= 30; ++host) rig.out_of_touch.insert(host);
+  rig.pass(1100ms);
+  EXPECT_EQ(rig.worse_than(Condition::healthy).size(), 30);
+  EXPECT_TRUE(rig.ever_closed.empty());
+  EXPECT_LT(rig.readings, ways.size() / 2);
+}
+
 }  // namespace
 }  // namespace hollowmere::health

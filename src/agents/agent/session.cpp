@@ -170,6 +170,8 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
       line.unconfirmed += line.said ? 1 : 0;
     }
   }
+  // A controller that is late must get less to read, and not more, or it would never catch up.
+  if (!is_answered()) links.relayed.clear();
   const bool is_news = now >= next_news_;
   asks_now_ = false;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);

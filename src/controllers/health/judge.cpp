@@ -98,27 +98,50 @@ class Evaluation {
     return report != nullptr && report->state == LinkState::starting;
   }
 
-  [[nodiscard]] absl::InlinedVector<Neighbour, 8> neighbours_of(NodeIndex node) const {
-    absl::InlinedVector<Neighbour, 8> all;
+  // Whether `test` holds for any neighbour, on any of its links or ways. A server has ways to hundreds, and reading
+  // their words is most of a judgement's work. So only those are read whose far node `is_wanted`.
+  bool any_neighbour(NodeIndex node, const auto& is_wanted, const auto& test) const {
     const auto says = [](const LinkReport* report, LinkState state) {
       return report != nullptr && report->state == state;
     };
     for (const Plant::Port& port : plant_.ports(node)) {
-      if (!plant_.is_paced(port.out))
-        all.push_back({port.to, links_[port.link], is_starting(port.to, port.link),
-                       says(evidence_.of(node).report_on(port.link), LinkState::silent)});
+      if (!plant_.is_paced(port.out) && is_wanted(port.to) &&
+          test(Neighbour{port.to, links_[port.link], is_starting(port.to, port.link),
+                         says(evidence_.of(node).report_on(port.link), LinkState::silent)}))
+        return true;
     }
-    if (passive_ == nullptr) return all;
+    if (passive_ == nullptr) return false;
     for (const KnownWay* way : passive_->words.ways().on(node_part(node))) {
-      if (way->is_stretch || way->settled_uses == 0) continue;
       const NodeIndex other = way->ends[way->ends[0] == node ? 1 : 0];
+      if (way->is_stretch || way->settled_uses == 0 || !is_wanted(other)) continue;
       const bool has_not_started =
           evidence_.of(other).exists()
               ? has_lease(other) && says(report_on(evidence_, *way, other), LinkState::starting)
               : evidence_.of(node).exists();
-      all.push_back(
-          {other, judge_way(*way), has_not_started, says(report_on(evidence_, *way, node), LinkState::silent)});
+      if (test(Neighbour{other, judge_way(*way), has_not_started,
+                         says(report_on(evidence_, *way, node), LinkState::silent)}))
+        return true;
     }
+    return false;
+  }
+
+  // Calls `visit` with the far node of each link and way, and reads no word.
+  void for_each_far_node(NodeIndex node, const auto& visit) const {
+    const auto pass_over = [&](NodeIndex other) {
+      visit(other);
+      return false;
+    };
+    any_neighbour(node, pass_over, [](const Neighbour&) { return false; });
+  }
+
+  [[nodiscard]] absl::InlinedVector<Neighbour, 8> neighbours_of(NodeIndex node) const {
+    absl::InlinedVector<Neighbour, 8> all;
+    const auto add = [&](const Neighbour& other) {
+      all.push_back(other);
+      return false;
+    };
+    any_neighbour(
+        node, [](NodeIndex) { return true; }, add);
     return all;
   }
 
@@ -254,11 +277,11 @@ class Evaluation {
     std::vector<NodeIndex> nodes{start};
     seen[start] = true;
     for (std::size_t next = 0; next < nodes.size(); ++next) {
-      for (const Neighbour& other : neighbours_of(nodes[next])) {
-        if (seen[other.node] || !share_heartbeat(start, other.node)) continue;
-        seen[other.node] = true;
-        nodes.push_back(other.node);
-      }
+      for_each_far_node(nodes[next], [&](NodeIndex other) {
+        if (seen[other] || !share_heartbeat(start, other)) return;
+        seen[other] = true;
+        nodes.push_back(other);
+      });
     }
     return nodes;
   }
@@ -331,6 +354,24 @@ class Evaluation {
 
   [[nodiscard]] bool is_alive(NodeIndex node) const { return is_heard(node) && !is_silent(missed_[node]); }
 
+  // No path to a node is better than its own witnesses' word.
+  [[nodiscard]] bool has_best_path(NodeIndex node) const { return paths_[node] && *paths_[node] <= missed_[node]; }
+
+  // Takes the best path that comes by one of its neighbours. Returns whether that is better than the one it had.
+  bool improve_path(NodeIndex node) {
+    std::optional<Condition>& best = paths_[node];
+    const std::optional<Condition> before = best;
+    const auto may_help = [&](NodeIndex other) { return paths_[other] && (!best || *paths_[other] < *best); };
+    any_neighbour(node, may_help, [&](const Neighbour& other) {
+      const Condition link = silence_of(other.link.condition);
+      if (!is_silent(link) && other.is_starting) return false;
+      const Condition path = std::max({*paths_[other.node], link, missed_[node]});
+      best = std::min(path, best.value_or(path));
+      return has_best_path(node);
+    });
+    return best != before;
+  }
+
   // For each node, the best path to it from one that is alive. A path is as bad as its worst silence.
   void find_paths() {
     std::vector<NodeIndex> pending;
@@ -343,20 +384,21 @@ class Evaluation {
     }
     all_alive_ = pending.empty();
     if (passive_ != nullptr) not_alive_ = pending;
+    // Most have a neighbour that is alive, and are done at the first look.
+    for (const NodeIndex node : pending) improve_path(node);
+    std::erase_if(pending, [&](NodeIndex node) { return has_best_path(node); });
+    // Two agents may share many ways, so each node stands in line only once at a time.
+    std::vector<bool> is_pending(paths_.size());
+    for (const NodeIndex node : pending) is_pending[node] = true;
     for (std::size_t next = 0; next < pending.size(); ++next) {
       const NodeIndex node = pending[next];
-      const std::optional<Condition> before = paths_[node];
-      const auto neighbours = neighbours_of(node);
-      for (const Neighbour& other : neighbours) {
-        const Condition link = silence_of(other.link.condition);
-        if (!paths_[other.node] || (!is_silent(link) && other.is_starting)) continue;
-        const Condition path = std::max({*paths_[other.node], link, missed_[node]});
-        paths_[node] = std::min(path, paths_[node].value_or(path));
-      }
-      if (paths_[node] == before) continue;
-      for (const Neighbour& other : neighbours) {
-        if (!paths_[other.node] || *paths_[other.node] > *paths_[node]) pending.push_back(other.node);
-      }
+      is_pending[node] = false;
+      if (!improve_path(node)) continue;
+      for_each_far_node(node, [&](NodeIndex other) {
+        if (is_pending[other] || has_best_path(other) || (paths_[other] && *paths_[other] <= *paths_[node])) return;
+        is_pending[other] = true;
+        pending.push_back(other);
+      });
     }
   }
 
@@ -586,9 +628,9 @@ class Evaluation {
         (was.condition == Condition::failed && !reached))
       return was;
 
-    const bool has_neighbour =
-        std::ranges::any_of(neighbours_of(node), [&](const Neighbour& other) { return is_heard(other.node); });
-    const bool unheard = (island || !paths_[node]) && !has_neighbour && !is_new(node);
+    const auto is_one_heard = [&](NodeIndex other) { return is_heard(other); };
+    const bool unheard = (island || !paths_[node]) && !is_new(node) &&
+                         !any_neighbour(node, is_one_heard, [](const Neighbour&) { return true; });
     return {unheard ? Condition::unheard : Condition::unreachable, since};
   }
 

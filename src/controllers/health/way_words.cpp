@@ -30,6 +30,7 @@ WayWords::WayWords(const WaysInUse& ways, const Evidence& evidence, PlantTime no
 }
 
 const WayWord& WayWords::of(const KnownWay& way) const {
+  ++readings_;
   const auto [entry, is_new] = words_.try_emplace(&way);
   if (is_new) entry->second = word_of_both(way);
   return entry->second;

@@ -38,6 +38,8 @@ class WayWords {
 
   [[nodiscard]] const WaysInUse& ways() const { return ways_; }
   [[nodiscard]] const WayWord& of(const KnownWay& way) const;
+  // How often `of` has been called, which measures the work of a judgement.
+  [[nodiscard]] std::size_t readings() const { return readings_; }
   // Those that are held, degraded or silent, ascending by name.
   [[nodiscard]] const std::vector<const KnownWay*>& unwell() const { return unwell_; }
 
@@ -57,6 +59,7 @@ class WayWords {
   Duration ripe_after_;
   std::vector<const KnownWay*> unwell_;
   mutable absl::node_hash_map<const KnownWay*, WayWord> words_;
+  mutable std::size_t readings_ = 0;
 };
 
 // What the agent at that end has last reported of the way, however long ago. Null if nothing.
