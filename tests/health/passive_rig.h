@@ -95,7 +95,7 @@ class PassiveRig {
   std::set<PartIndex> ever_closed;
   std::set<PartIndex> ever_silent;
   std::set<Way> ever_bad;
-  std::string story;  // the verdicts since the first fault
+  std::string story;         // the verdicts since the first fault
   std::size_t readings = 0;  // of ways' words, in the last judgement
 
   bool devices_answer_pings = false;

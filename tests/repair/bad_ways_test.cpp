@@ -76,6 +76,21 @@ TEST_F(BadWays, AChainThatLeavesALossyWayLeavesItsTrunkToo) {
   EXPECT_FALSE(uses(ledger.plant(), *next.grant, link_part(trunk)));
 }
 
+TEST_F(BadWays, N2263ThatAreDegradedComeAfterAllOthersAndBeforeARevocation) {
+  const auto degrade_ways_to = [&](NodeIndex edge) {
+    for (const Way& way : ways_between(ledger.plant(), kCamera, edge)) judge_way(undirected(way), Condition::degraded);
+  };
+  for (const char* id : {"b", "c"}) retire(id);
+  degrade_ways_to(kEdgeB);
+  judge_and_mend(kEdgeA, Condition::failed);
+  start("a");
+  EXPECT_EQ(ledger.find("a")->degraded, std::nullopt);
+  judge_and_mend(kEdgeC, Condition::failed);
+  start("a");
+  EXPECT_EQ(state("a"), State::running);
+  EXPECT_TRUE(ledger.find("a")->degraded);
+}
+
 // N1609
 TEST_F(BadWays, LeaveAChainOnTheFallbackAroundTheAgentAtTheirEnd) {
   for (const char* id : {"a", "b", "c"}) retire(id);

@@ -70,11 +70,27 @@ TEST_F(RepairTest, ACordonedPartGetsNoGrantEvenOfAChainThatWasOnIt) {
   EXPECT_EQ(state("c"), State::revoked);
 }
 
-TEST_F(RepairTest, ItTakesNoDegradedLinkThatItWasNotOn) {
+TEST_F(RepairTest, N2263ItTakesADegradedLinkRatherThanBeRevokedAndLeavesItWhenItCan) {
   run_on(kEdgeA, "c", 5);
   for (const NodeIndex edge : {kEdgeB, kEdgeC}) judge(edge, Condition::degraded);
+  judge_and_mend(kEdgeA, Condition::down);
+  EXPECT_EQ(state("c"), State::displaced);
   judge_and_mend(kEdgeA, Condition::failed);
-  EXPECT_EQ(state("c"), State::revoked);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_TRUE(ledger.find("c")->degraded);
+  judge_and_mend(kEdgeA, Condition::healthy);
+  start("c");
+  EXPECT_EQ(ledger.find("c")->degraded, std::nullopt);
+}
+
+TEST_F(RepairTest, ASoundLinkComesBeforeADegradedOneAtTheFinalVerdictToo) {
+  run_on(kEdgeA, "c", 5);
+  judge(kEdgeB, Condition::degraded);
+  judge_and_mend(kEdgeA, Condition::failed);
+  start("c");
+  EXPECT_EQ(state("c"), State::running);
+  EXPECT_EQ(ledger.find("c")->degraded, std::nullopt);
 }
 
 }  // namespace

@@ -482,6 +482,42 @@ TEST_F(Programs, ARepairThatStaysOnADegradedCableRunsOrIsRevokedInTime) {
   EXPECT_EQ(state("mute"), State::revoked);
 }
 
+TEST_F(Programs, N2263ARepairGetsOneTryOverADegradedLinkThatItWasNotOn) {
+  attach(kEdgeA);
+  run(attached("works"));
+  run(attached("mute"));
+  for (const NodeIndex edge : {kEdgeB, kEdgeC}) {
+    attach(edge);
+    judge(edge, Condition::degraded);
+  }
+  judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+  start("works");
+  ASSERT_EQ(ledger.find("mute")->grants.size(), 1);
+  // The other degraded link is free, and would be tried next.
+  leader.pass(micros(timers::kRecheckUntil));
+  leader.mend();
+  EXPECT_EQ(state("works"), State::running);
+  EXPECT_EQ(state("mute"), State::revoked);
+}
+
+TEST_F(Programs, NorDoesOneThatLoadsForLongerThanItsTwoSecondsGetASecondTry) {
+  attach(kEdgeA);
+  Spec slow = attached("mute");
+  slow.stages[0].startup_us = 3 * kSecond;
+  run(slow);
+  for (const NodeIndex edge : {kEdgeB, kEdgeC}) {
+    attach(edge);
+    judge(edge, Condition::degraded);
+  }
+  judge_and_mend(kEdgeA, Condition::failed, ledger.tables().time_us);
+  leader.pass(3 * kSecond);
+  leader.mend();
+  ASSERT_EQ(ledger.find("mute")->grants.size(), 1);
+  leader.pass(micros(timers::kRecheckUntil));
+  leader.mend();
+  EXPECT_EQ(state("mute"), State::revoked);
+}
+
 TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
   attach(kEdgeA);
   attach(kEdgeB, "next");

@@ -28,8 +28,6 @@ Displacement failure_of(const Tables& tables, const Ranked& ranked) {
   Displacement failure{ranked.worst_part, since_us, ranked.worst_program,
                        std::max<Micros>(0, tables.time_us - since_us - micros(timers::kMostPatience))};
   any_part(*tables.plant, *ranked.holding->grant, [&](PartIndex part) {
-    if (part != failure.cause && tables.health_on(*ranked.holding->grant, part).only_keeps_chains())
-      failure.kept.push_back(part);
     failure.path.push_back(part);
     return false;
   });
@@ -385,7 +383,7 @@ void shed_evacuated_spares(const Tables& tables, Version& version) {
   }
 }
 
-// A real chain's repair gets as long on a link that is degraded under it as on one that it was planned to stay on.
+// Notes the degraded links on which a real chain's repair may stay until its last try.
 void keep_degraded_links(const Tables& tables, Holding& holding) {
   if (!is_real_repair_starting(holding) || tables.time_us >= last_try_of(holding)) return;
   std::vector<PartIndex>& kept = holding.repairs->kept;
@@ -503,7 +501,6 @@ void settle(const Tables& tables, Version& version, bool is_confirmed) {
     if (holding.phase == Phase::draining || expiry_of(holding) > tables.time_us) continue;
     if (std::exchange(holding.stays_until_us, 0) != 0 && expiry_of(holding) > tables.time_us) continue;
     holding.repairs->kept.clear();
-    if (version.displacement) version.displacement->kept.clear();
   }
   for (Holding& holding : version.grants) {
     if (holding.phase == Phase::installing && holding.is_reported && may_start(tables, version, holding))

@@ -46,10 +46,11 @@ inline bool is_real_repair_starting(const Holding& holding) {
   return holding.phase == Phase::installing && holding.repairs && holding.spec->attached;
 }
 
-// A real chain's repair that stays on a closed part has until then to bring a result.
-inline Micros last_try_of(const Holding& repair) {
-  return repair.repairs->began_us() + micros(timers::kRecheckUntil) + startup_of(*repair.spec);
+// A real chain's repair over a degraded link has until then to bring a result.
+inline Micros last_try_after(const Displacement& failure, const Spec& spec) {
+  return failure.began_us() + micros(timers::kRecheckUntil) + startup_of(spec);
 }
+inline Micros last_try_of(const Holding& repair) { return last_try_after(*repair.repairs, *repair.spec); }
 
 // When time alone changes something for that grant, or never.
 inline Micros expiry_of(const Holding& holding) {

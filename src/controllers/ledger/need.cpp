@@ -23,12 +23,6 @@ bool is_too_slow(const Tables& tables, const Version& version, const Holding& fa
   });
 }
 
-bool is_degraded_over(const Plant& plant, const BadWay& bad, std::span<const PartIndex> parts) {
-  return bad.condition == Condition::degraded && !parts.empty() &&
-         std::ranges::any_of(links_of(plant, bad.way),
-                             [&](ResourceIndex link) { return std::ranges::count(parts, part_of(link)) > 0; });
-}
-
 bool awaits_verdict(const Health& health) {
   return health.condition == Condition::suspect || health.condition == Condition::down;
 }
@@ -184,41 +178,27 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need) {
   return {all.begin(), all.end()};
 }
 
-std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Version& version) {
-  std::vector<PartIndex> parts = version.displacement ? version.displacement->kept : std::vector<PartIndex>();
-  std::erase_if(parts, [&](PartIndex part) {
-    const auto passes_it = [&](const BadWay& bad) { return is_degraded_over(*tables.plant, bad, {&part, 1}); };
-    return !tables.plant->has_part(part) ||
-           !(tables.health[part].only_keeps_chains() ||
-             (tables.health[part].takes_grants() && std::ranges::any_of(tables.bad_ways, passes_it)));
-  });
-  return parts;
-}
-
-std::vector<Way> ways_closed_beside(const Tables& tables, std::span<const PartIndex> kept) {
-  std::vector<Way> ways;
-  for (const BadWay& bad : tables.bad_ways) {
-    if (!is_degraded_over(*tables.plant, bad, kept)) ways.push_back(bad.way);
-  }
-  return ways;
+bool may_take_degraded(const Tables& tables, const Need& need) {
+  const std::optional<Displacement>& failure = need.version->displacement;
+  return !need.spec().attached ||
+         (failure && lasts(tables, *failure) && tables.time_us < last_try_after(*failure, need.spec()));
 }
 
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
   const Health& health = tables.health[part];
   return health.takes_grants() ||
          (last_resort &&
-          (health.is_last_resort() || std::ranges::count(parts_to_stay_on(tables, *need.version), part) > 0)) ||
+          (health.is_last_resort() || (health.only_keeps_chains() && may_take_degraded(tables, need)))) ||
          (need.mends_a_graph() && health.condition <= Condition::held && uses(*tables.plant, *need.best->grant, part));
 }
 
-bool takes_a_closed_way(const Tables& tables, const Need& need, const Grant& grant) {
+bool takes_a_closed_way(const Tables& tables, const Need& need, const Grant& grant, bool last_resort) {
   if (tables.bad_ways.empty()) return false;
-  const std::vector<PartIndex> kept =
-      need.has_last_resort() ? parts_to_stay_on(tables, *need.version) : std::vector<PartIndex>();
+  const bool takes_degraded = last_resort && may_take_degraded(tables, need);
   return std::ranges::any_of(segments_of(grant.hops), [&](const Segment& segment) {
     const std::optional<Way> way = way_of(*tables.plant, segment);
     const BadWay* bad = way ? find_bad_way(tables.bad_ways, undirected(*way)) : nullptr;
-    return bad != nullptr && !is_degraded_over(*tables.plant, *bad, kept);
+    return bad != nullptr && !(takes_degraded && bad->condition == Condition::degraded);
   });
 }
 

@@ -78,15 +78,13 @@ std::optional<Need> need_while_stuck(const Tables& tables, const Need& need);
 // The sources and sinks that the new grants of a graph may leave out: those that it does without already.
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need);
 
-// The parts that take no new grant, and that it stays on rather than be revoked for the failure of another. An open
-// link among them stands for the degraded ways over it.
-std::vector<PartIndex> parts_to_stay_on(const Tables& tables, const Version& version);
-// The bad ways that are closed even to a chain which stays on those parts.
-std::vector<Way> ways_closed_beside(const Tables& tables, std::span<const PartIndex> kept);
+// Whether it takes a degraded link or way as a last resort. Real frames may never get across one, so an attached chain
+// has only until its last try after a failure that lasts. A repair that has had that try is no such failure.
+bool may_take_degraded(const Tables& tables, const Need& need);
 // Whether the grants for that need may use the part. A graph that is mended may stay on what works, cordoned or not.
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort);
 // Whether one of its segments is on a way that is closed by itself (ledger/bad_way.h), even for that need.
-bool takes_a_closed_way(const Tables& tables, const Need& need, const Grant& grant);
+bool takes_a_closed_way(const Tables& tables, const Need& need, const Grant& grant, bool last_resort);
 
 // What a version that needs protection can build on: its best grant, and then the twins of that which can stay.
 std::vector<GrantPtr> sound_grants(const Tables& tables, const Version& version);

@@ -247,8 +247,8 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   if (item.grants.empty() || item.twin != (adds_twins ? need.best->id : 0)) return true;
   const auto is_closed = [&](PartIndex part) { return !is_open_to(tables_, need, part, need.has_last_resort()); };
   if (std::ranges::any_of(item.grants, [&](const GrantPtr& grant) {
-        return any_part(plant(), *grant, is_closed) || takes_a_closed_way(tables_, need, *grant) ||
-               !tables_.programs->can_run(*grant);
+        return any_part(plant(), *grant, is_closed) ||
+               takes_a_closed_way(tables_, need, *grant, need.has_last_resort()) || !tables_.programs->can_run(*grant);
       }))
     return true;
 

@@ -34,7 +34,7 @@ std::span<const ProgramUse> called_programs(const Grant& grant) {
 }
 
 // A real frame is not sent again, so a repair that has yet to bring a result over a degraded link may never do so.
-// It may try one that its chain was on, until its expiry.
+// It may try until its expiry.
 bool is_in_vain(const Tables& tables, const Holding& holding, PartIndex link) {
   return holding.repairs && std::ranges::count(holding.repairs->kept, link) == 0 &&
          holding.phase == Phase::installing && holding.grant->attached &&

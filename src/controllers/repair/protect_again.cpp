@@ -32,7 +32,8 @@ Grants proven_again(const ledger::Tables& tables, const Version& version, const 
   for (const GrantPtr& grant : grants) {
     if (keeps_phase && grant->release_us != version.grants.front().grant->release_us) return {};
     if (any_part(*tables.plant, *grant, is_closed) ||
-        ledger::takes_a_closed_way(tables, {ledger::Need::protection}, *grant) || !tables.programs->can_run(*grant))
+        ledger::takes_a_closed_way(tables, {ledger::Need::protection}, *grant, false) ||
+        !tables.programs->can_run(*grant))
       return {};
   }
   if (grants.empty()) return {};

@@ -48,6 +48,8 @@ bool is_in_doubt(const Health& health) {
          (health.condition >= Condition::doubted || is_out_of_touch(health.condition));
 }
 
+bool works_poorly(const Health& health) { return health.is_last_resort() || health.only_keeps_chains(); }
+
 std::vector<PartIndex> parts_where(const ledger::Tables& tables, auto test) {
   std::vector<PartIndex> parts;
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
@@ -366,7 +368,10 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
   const auto or_committed = [](const std::optional<Need>& need, const Chain& chain) {
     return need.value_or(Need{.version = &chain.committed()});
   };
-  if (rank == Class::last_chance) options.held = parts_where(tables, &Health::is_last_resort);
+  if (rank == Class::last_chance) {
+    options.poor = parts_where(tables, works_poorly);
+    options.has_poor_ways = std::ranges::count(tables.bad_ways, Condition::degraded, &ledger::BadWay::condition) > 0;
+  }
   if (time_passes_ && (rank == Class::last_chance || rank == Class::candidate))
     options.doubted = parts_where(tables, is_in_doubt);
   if (time_passes_) options.next_drained_us = ledger.next_drained();

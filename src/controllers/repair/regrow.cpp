@@ -55,7 +55,7 @@ Grants pruned_family(const ledger::Tables& tables, const Version& version, const
   Grants family;
   const auto add = [&](const Holding& holding) {
     Grant rest = pruned(plant, need.spec(), *holding.grant, remnant);
-    if (any_part(plant, rest, is_closed) || ledger::takes_a_closed_way(tables, need, rest) ||
+    if (any_part(plant, rest, is_closed) || ledger::takes_a_closed_way(tables, need, rest, false) ||
         !tables.programs->can_run(rest) || analysis::proof_fault(plant, need.spec(), rest))
       return;
     std::erase_if(rest.covers, [&](PartIndex part) { return !uses(plant, *family.front(), part); });

@@ -270,6 +270,34 @@ bool can_promote(const ledger::Tables& tables, const Need& need) {
          });
 }
 
+// While it lasts, the planner takes no degraded link or way, even if the round has opened them.
+class WithoutDegraded {
+ public:
+  WithoutDegraded(const ledger::Tables& tables, planner::Planner& planner, std::span<const PartIndex> poor)
+      : marks_(planner.search().marks()),
+        closed_ways_(marks_.closed_ways()),
+        closed_(marks_, open_degraded_links(tables, poor), planner::kClosed) {
+    marks_.set_closed_ways(tables.closed_ways());
+  }
+  WithoutDegraded(const WithoutDegraded&) = delete;
+  WithoutDegraded& operator=(const WithoutDegraded&) = delete;
+  ~WithoutDegraded() { marks_.set_closed_ways(closed_ways_); }
+
+ private:
+  [[nodiscard]] std::vector<PartIndex> open_degraded_links(const ledger::Tables& tables,
+                                                           std::span<const PartIndex> poor) const {
+    std::vector<PartIndex> links;
+    std::ranges::copy_if(poor, std::back_inserter(links), [&](PartIndex part) {
+      return tables.health[part].only_keeps_chains() && (marks_[part] & planner::kClosed) == 0;
+    });
+    return links;
+  }
+
+  planner::Marks& marks_;
+  std::vector<Way> closed_ways_;  // as they were before
+  planner::Marking closed_;
+};
+
 bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
 
 }  // namespace
@@ -381,6 +409,16 @@ void Round::set_open(job_pool::Workspace& workspace, std::span<const PartIndex> 
     workspace.planner.set_open(part, open || workspace.view->health[part].takes_grants());
 }
 
+void Round::set_last_resorts_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) const {
+  set_open(workspace, parts, open);
+  if (!options_.has_poor_ways) return;
+  std::vector<Way> closed;
+  for (const ledger::BadWay& bad : workspace.view->bad_ways) {
+    if (!open || bad.condition != Condition::degraded) closed.push_back(bad.way);
+  }
+  workspace.planner.set_closed_ways(closed);
+}
+
 // Releases what the chain gives up, and books its draft. If that is missing or does not fit, the trial is as before.
 bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
   if (task.grants.empty()) return false;
@@ -390,7 +428,9 @@ bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, M
     return !is_open_to(tables, task.need, part, means == Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
-    return !any_part(*tables.plant, *grant, is_closed) && tables.programs->can_run(*grant) && trial.book(grant);
+    return !any_part(*tables.plant, *grant, is_closed) &&
+           !takes_a_closed_way(tables, task.need, *grant, means == Means::last_resort) &&
+           tables.programs->can_run(*grant) && trial.book(grant);
   };
   if (std::ranges::all_of(task.grants, fits)) return true;
   trial.undo_to(before);
@@ -414,15 +454,17 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   if (keep_draft(tables, trial, task, means)) return true;
   const std::size_t before = trial.mark();
   give_up_own(tables, trial, task, means == Means::last_resort);
-  const std::vector<PartIndex> kept =
-      means == Means::last_resort ? ledger::parts_to_stay_on(tables, *task.need.version) : std::vector<PartIndex>();
-  for (const PartIndex part : kept) trial.planner().set_open(part, true);
-  if (!kept.empty()) trial.planner().set_closed_ways(ledger::ways_closed_beside(tables, kept));
-  planner::Plan plan = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
-  if (!is_line(task.need.spec()))
-    split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false), plan);
-  for (const PartIndex part : kept) trial.planner().set_open(part, tables.health[part].takes_grants());
-  if (!kept.empty()) trial.planner().set_closed_ways(tables.closed_ways());
+  planner::Plan plan = [&] {
+    std::optional<WithoutDegraded> without_degraded;
+    if (options_.has_poor_paths() && !may_take_degraded(tables, task.need))
+      without_degraded.emplace(tables, trial.planner(), options_.poor);
+    planner::Plan found = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
+    if (!is_line(task.need.spec())) {
+      split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false),
+                           found);
+    }
+    return found;
+  }();
   auto* grants = std::get_if<job_pool::Grants>(&plan);
   // The ledger would refuse what does not fit here, and the chain would then be neither placed nor revoked.
   if (grants == nullptr || !std::ranges::all_of(*grants, [&](const GrantPtr& grant) { return trial.book(grant); })) {
@@ -445,9 +487,7 @@ bool Round::leave_out_cut_off(const ledger::Tables& tables, const std::vector<st
   bool searches = false;
   for (const std::size_t index : group) {
     Task& task = tasks_[index];
-    const bool may_gain =
-        task.need.mends_a_graph() || !later_needs_of(tables, *task.chain).empty() ||
-        (task.need.has_last_resort() && !ledger::parts_to_stay_on(tables, *task.need.version).empty());
+    const bool may_gain = task.need.mends_a_graph() || !later_needs_of(tables, *task.chain).empty();
     std::optional<std::string> why = may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
     searches |= !why;
     if (!why) continue;
@@ -460,10 +500,10 @@ bool Round::leave_out_cut_off(const ledger::Tables& tables, const std::vector<st
 // A chain on its last chance is drafted with all that it may use or wait for, so that one search settles a "no".
 bool Round::draft(job_pool::Workspace& workspace) {
   if (next_group_ >= groups_.size()) return false;
-  std::vector<PartIndex> opened = options_.held;
+  std::vector<PartIndex> opened = options_.poor;
   opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
   std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
-  if (!options_.is_huge) set_open(workspace, opened, true);
+  if (!options_.is_huge) set_last_resorts_open(workspace, opened, true);
   // The repairs are released from the last, so that those which an earlier task may take are the only ones to come
   // back.
   Trial without_repairs(workspace.planner);
@@ -489,7 +529,7 @@ bool Round::draft(job_pool::Workspace& workspace) {
   }
   without_repairs.undo_to(0);
   for (const std::size_t index : with_more_room) draft_in_free_room(workspace, tasks_[index]);
-  set_open(workspace, opened, false);
+  set_last_resorts_open(workspace, opened, false);
   return taken > 0 && (drafted_groups_ += taken) == groups_.size();
 }
 
@@ -499,7 +539,8 @@ void Round::draft_huge_group(job_pool::Workspace& workspace, std::vector<std::si
                              std::span<const PartIndex> opened) {
   draft_group(workspace, group);
   std::erase_if(group, [&](std::size_t index) {
-    return tasks_[index].result != Result::no_room || (opened.empty() && hit_behind(tasks_[index]).empty());
+    return tasks_[index].result != Result::no_room ||
+           (opened.empty() && !options_.has_poor_ways && hit_behind(tasks_[index]).empty());
   });
   if (group.empty()) return;
   Trial without_repairs(workspace.planner);
@@ -507,9 +548,9 @@ void Round::draft_huge_group(job_pool::Workspace& workspace, std::vector<std::si
     for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
   }
   for (const std::size_t index : group) tasks_[index].lacks_free_room = true;
-  set_open(workspace, opened, true);
+  set_last_resorts_open(workspace, opened, true);
   draft_group(workspace, group);
-  set_open(workspace, opened, false);
+  set_last_resorts_open(workspace, opened, false);
 }
 
 // The search is a heuristic. It can fail with the room of others' repairs, and succeed without.

@@ -89,13 +89,16 @@ class Round {
     bool are_chains_out = false;      // some have no path at all, in this round or not
     bool is_homecoming = false;       // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
-    std::vector<HitChain> hit;  // by their turns
-    std::vector<PartIndex> held;
+    std::vector<HitChain> hit;              // by their turns
+    std::vector<PartIndex> poor;            // held or degraded
+    bool has_poor_ways = false;             // some are degraded by themselves (ledger/bad_way.h)
     std::vector<PartIndex> doubted;         // it cannot use these, but may wait for them
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
     bool gives_up = false;  // a check fails whenever its one chain is planned, so it is taken to have no place
+
+    [[nodiscard]] bool has_poor_paths() const { return !poor.empty() || has_poor_ways; }
   };
 
   // How one search differs from a plain one. The first three are those of planner::PlanOptions.
@@ -145,6 +148,8 @@ class Round {
 
   // Those of Options::hit that come after the task.
   [[nodiscard]] std::span<const HitChain> hit_behind(const Task& task) const;
+  // Those parts, and the ways that are merely degraded if this round may use them.
+  void set_last_resorts_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) const;
   void group_tasks(const Plant& plant, bool by_switch);
   [[nodiscard]] bool leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group);
   void draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,

@@ -56,9 +56,8 @@ class Round::Solve {
   [[nodiscard]] bool has_last_resort(const Task& task) const {
     const Version& version = *task.need.version;
     const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables_, version, holding); };
-    return task.need.has_last_resort() &&
-           (!round_.hit_behind(task).empty() || !round_.options_.held.empty() ||
-            !ledger::parts_to_stay_on(tables_, version).empty() || std::ranges::any_of(version.grants, is_kept));
+    return task.need.has_last_resort() && (!round_.hit_behind(task).empty() || round_.options_.has_poor_paths() ||
+                                           std::ranges::any_of(version.grants, is_kept));
   }
 
   // A chain that is planned again in its turn takes the best room, which a later draft has too, and so on. So a large
@@ -167,7 +166,7 @@ class Round::Solve {
     }
     const std::size_t known_losers = round_.losers_.size();
     bool has_loser = false;
-    set_open(workspace_, round_.options_.held, true);
+    round_.set_last_resorts_open(workspace_, round_.options_.poor, true);
     for (const std::size_t end = std::exchange(next_, first); next_ < end; ++next_) {
       Task& task = *order_[next_];
       for (; hit != all.end() && hit->turn() <= task.turn(); ++hit) has_loser |= !keeps_its_repairs(*hit);
@@ -176,7 +175,7 @@ class Round::Solve {
           round_.place(tables_, trial_, task, Means::last_resort, {.is_hasty = true}))
         task.result = Result::placed;
     }
-    set_open(workspace_, round_.options_.held, false);
+    round_.set_last_resorts_open(workspace_, round_.options_.poor, false);
     for (; hit != all.end(); ++hit) keeps_its_repairs(*hit);
     std::erase_if(all, [](const HitChain& one) { return one.repairs.empty(); });
     for (std::size_t index = known_losers; index < round_.losers_.size(); ++index) {
