@@ -1,8 +1,11 @@
 // An agent that no controller reaches misses what is decided meanwhile.
 
 #include <gmock/gmock.h>
+#include <array>
+#include <set>
 
 #include "base/codec.h"
+#include "model/timers.h"
 #include "protocol/relay_proof.h"
 #include "works.h"
 
@@ -36,7 +39,46 @@ TEST(CutOffSource, ReleasesOnceItHearsThatTheTrialIsOverWhichItMissed) {
   EXPECT_FALSE(works.carriers.calls.empty());
 }
 
-TEST(CutOffAgent, TellsANeighbourOfASilenceOverOnlyAFewOfTheLinksThatWork) {
+// How often each report has been sent to a neighbour, and to a controller.
+class Copies {
+ public:
+  using Counts = std::map<std::tuple<NodeIndex, LinkIndex, Micros>, int>;
+
+  explicit Copies(Rig& rig) : rig_(rig) {
+    rig.after_poll = [this](const Rig::Process& /*sender*/, const Output& output) {
+      for (const Datagram& datagram : output.datagrams) count(datagram);
+    };
+    for (const NodeIndex node : kAgents) rig.at(node).relayed.clear();
+  }
+
+  [[nodiscard]] Counts to_controllers() const {
+    Counts counts;
+    for (const NodeIndex node : kAgents) {
+      for (const auto& report : rig_.at(node).relayed) ++counts[{report.witness, report.link, report.at_us}];
+    }
+    return counts;
+  }
+
+  Counts to_neighbours;
+
+ private:
+  static constexpr std::array kAgents{kSw1, kEdge1, kEdge2, kSw2};
+
+  void count(const Datagram& datagram) {
+    Decoder decoder(datagram.bytes);
+    for (std::ignore = decoder.get<protocol::Header>(); !decoder.done();) {
+      const auto record = decoder.get<protocol::Record>();
+      if (const auto* relay = std::get_if<protocol::Relay>(&record))
+        ++to_neighbours[{relay->report.witness, relay->report.link, relay->report.at_us}];
+    }
+  }
+
+  Rig& rig_;
+};
+
+auto each_comes(int times) { return ::testing::Each(::testing::Pair(::testing::_, times)); }
+
+TEST(CutOffAgent, TellsOfEachSilenceOnceThoughItHasManyLinksAndNeighbours) {
   std::vector<Link> parallel(40, Rig().plant().links()[1]);
   Fault cuts{Fault::Kind::silence, {}, {"l1"}};
   for (std::size_t index = 0; index < parallel.size(); ++index) {
@@ -44,25 +86,56 @@ TEST(CutOffAgent, TellsANeighbourOfASilenceOverOnlyAFewOfTheLinksThatWork) {
     if (index < 5 || index >= 35) cuts.links.push_back(parallel[index].id);
   }
   Rig rig(false, 1, {}, 2, 2 * kPeriod, parallel);
-  std::map<std::pair<LinkIndex, Micros>, int> copies;
-  rig.after_poll = [&](const Rig::Process& sender, const Output& output) {
-    for (const Datagram& datagram : output.datagrams) {
-      if (&sender != &rig.at(kSw1) || datagram.to != Rig::address_of(rig.at(kEdge1))) continue;
-      Decoder decoder(datagram.bytes);
-      for (std::ignore = decoder.get<protocol::Header>(); !decoder.done();) {
-        const auto record = decoder.get<protocol::Record>();
-        const auto* relay = std::get_if<protocol::Relay>(&record);
-        if (relay != nullptr && relay->report.witness == kSw1) ++copies[{relay->report.link, relay->report.at_us}];
-      }
-    }
-  };
   rig.run(kSecond);
+  const Copies copies(rig);
   rig.fault(kSw1, {Fault::Kind::cut});
   rig.fault(kSw1, cuts);
   rig.run(kSecond);
-  EXPECT_EQ(rig.at(kEdge1).links.relayed.size(), cuts.links.size());
-  EXPECT_THAT(copies, ::testing::Each(::testing::Pair(::testing::_, 4)));
-  EXPECT_GE(copies.size(), cuts.links.size());
+  std::set<LinkIndex> told;
+  for (const auto& [report, count] : copies.to_controllers()) told.insert(std::get<1>(report));
+  EXPECT_EQ(told.size(), cuts.links.size());
+  EXPECT_THAT(copies.to_neighbours, each_comes(1));
+  EXPECT_THAT(copies.to_controllers(), each_comes(1));
+}
+
+// The rig's controllers stop answering, so each agent finds that out at a heartbeat of its own.
+TEST(CutOffAgent, ItsWordComesRoundByOthersThatWereCutOffWithIt) {
+  for (Micros phase = 0; phase < 100 * kMillisecond; phase += 10 * kMillisecond) {
+    Rig rig;
+    rig.run(kSecond + phase);
+    rig.answers = [](auto, const protocol::Hello& hello) { return hello.nodes.front() == "sw2"; };
+    rig.fault(kEdge1, {Fault::Kind::silence, {}, {"l2"}});
+    rig.run(2 * micros(timers::kHeartbeatEvery));  // the leader misses no agent sooner while a witness is unheard
+    EXPECT_THAT(rig.at(kSw2).relayed, ::testing::Contains(::testing::Field(&protocol::RelayedReport::witness, kEdge1)));
+    const Copies copies(rig);
+    rig.run(kSecond);
+    EXPECT_GE(copies.to_controllers().size(), 10);
+    EXPECT_THAT(copies.to_controllers(), each_comes(1));
+  }
+}
+
+TEST(CutOffAgent, ThatHearsNoNeighbourStillTellsOneThatHadAController) {
+  Rig rig;
+  rig.run(kSecond);
+  rig.fault(kEdge1, {Fault::Kind::cut});
+  rig.copies = [&](const Datagram& datagram) { return datagram.to == Rig::address_of(rig.at(kEdge1)) ? 0 : 1; };
+  const Copies copies(rig);
+  rig.run(kSecond);
+  EXPECT_GE(copies.to_controllers().size(), 10);
+  EXPECT_THAT(copies.to_controllers(), each_comes(1));
+}
+
+TEST(CutOffAgent, N2260NothingIsRelayedWhileAllControllersAreLate) {
+  Rig rig;
+  rig.run(kSecond);
+  rig.answers = [](auto, const auto&) { return false; };
+  rig.run(kSecond);
+  const Copies copies(rig);
+  rig.fault(kEdge1, {Fault::Kind::silence, {}, {"l2"}});
+  rig.run(kSecond);
+  ASSERT_THAT(rig.silences(), ::testing::SizeIs(2));
+  EXPECT_THAT(copies.to_neighbours, ::testing::IsEmpty());
+  EXPECT_THAT(copies.to_controllers(), ::testing::IsEmpty());
 }
 
 TEST(CutOffAgent, U19ProvesItsRelayedReportsWithTheKeyThatItToldTheControllers) {
@@ -75,8 +148,9 @@ TEST(CutOffAgent, U19ProvesItsRelayedReportsWithTheKeyThatItToldTheControllers) 
   rig.fault(kSw1, {Fault::Kind::cut});
   rig.fault(kSw1, {Fault::Kind::silence, {}, {"l1"}});
   rig.run(kSecond);
-  ASSERT_THAT(rig.at(kEdge1).links.relayed, ::testing::SizeIs(1));
-  const protocol::RelayedReport& report = rig.at(kEdge1).links.relayed.front();
+  const auto& relayed = rig.at(rig.at(kEdge1).relayed.empty() ? kEdge2 : kEdge1).relayed;
+  ASSERT_FALSE(relayed.empty());
+  const protocol::RelayedReport& report = relayed.front();
   EXPECT_EQ(report.proof, proof_of(report, *key));
 }
 

@@ -139,6 +139,8 @@ void Rig::turn(Process& process) {
 void Rig::serve(Process& process, const ToController& message, std::uint32_t controller) {
   if (const auto* hello = std::get_if<Hello>(&message)) process.hello = *hello;
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) process.links = heartbeat->links;
+  if (const auto* relayed = std::get_if<Relayed>(&message))
+    std::ranges::copy(relayed->reports, std::back_inserter(process.relayed));
   if (const auto* answer = std::get_if<Misses>(&message)) misses[address_of(process)] = *answer;
   if (const auto* report = std::get_if<Timings>(&message)) timings[address_of(process)] = *report;
   if (!answers(controller, process.hello)) return;
@@ -155,11 +157,12 @@ void Rig::serve(Process& process, const ToController& message, std::uint32_t con
     reply(slice_for(process));
     reply(table);
   };
-  const auto answer = [&](const Heartbeat& heartbeat) {
+  const auto answer = [&](const auto& heartbeat) {
     if (heartbeat.wants_ack) reply(Ack{Offer::follower, Clock{heartbeat.local_us, plant_time()}});
   };
   std::visit(
-      Overloaded{greet, answer, [&](const Started& report) { started.push_back(report); },
+      Overloaded{greet, [&](const Heartbeat& heartbeat) { answer(heartbeat); }, [&](const Beat& beat) { answer(beat); },
+                 [&](const Started& report) { started.push_back(report); },
                  [&](const Checked& report) { checked.push_back(report); },
                  [&](const Confirmed& report) { confirmed.emplace_back(report, process.nodes); }, [](const auto&) {}},
       message);

@@ -52,7 +52,8 @@ class Rig {
     std::vector<std::tuple<std::string, Micros, std::string>> datagrams;
     std::vector<std::pair<std::uint32_t, std::string>> frames;
     protocol::Hello hello;
-    protocol::LinkReports links;  // in its last heartbeat
+    protocol::LinkReports links;                   // in its last heartbeat
+    std::vector<protocol::RelayedReport> relayed;  // all that it has sent to a controller
   };
 
   // By default each switch and edge node has a process.

@@ -23,8 +23,8 @@ class Sessions : public testing::Test {
     int hellos = 0;
     int acks = 0;
     bool owes_ack = false;
-    std::size_t relayed = 0;
     std::vector<HostTime> heartbeats;
+    std::vector<protocol::Heartbeat> words;  // those of them that came in full
   };
 
   Sessions() { run(200ms); }
@@ -60,8 +60,12 @@ class Sessions : public testing::Test {
                           },
                           [&](const protocol::Heartbeat& heartbeat) {
                             controller.heartbeats.push_back(now);
-                            controller.relayed += heartbeat.links.relayed.size();
+                            controller.words.push_back(heartbeat);
                             controller.owes_ack |= heartbeat.wants_ack;
+                          },
+                          [&](const protocol::Beat& beat) {
+                            controller.heartbeats.push_back(now);
+                            controller.owes_ack |= beat.wants_ack;
                           },
                           [&](const protocol::Subscribe& subscription) {
                             subscribed.insert(index);
@@ -71,7 +75,8 @@ class Sessions : public testing::Test {
                             EXPECT_TRUE(session.accept(index, protocol::Welcome{number}));
                             EXPECT_TRUE(session.accept(index, protocol::Table{}));
                           },
-                          [&](protocol::Unsubscribe) { subscribed.erase(index); }, [](const auto&) {}};
+                          [&](protocol::Unsubscribe) { subscribed.erase(index); },
+                          [](const auto&) {}};
     std::visit(take, message);
   }
 
@@ -114,16 +119,32 @@ TEST_F(Sessions, ItsOwnControllerGetsEveryHeartbeatAndTheOthersOneInEachLease) {
   }
 }
 
-TEST_F(Sessions, N2260ControllersThatAreLateGetNoRelayedReports) {
-  links.relayed.resize(3);
-  run(100ms);
-  ASSERT_EQ(controllers[own()].relayed, 3);
-  all_offer(std::nullopt);
-  run(100ms);
-  for (Controller& controller : controllers) controller.relayed = 0;
-  session.note_news();
-  run(1s);
-  for (const Controller& controller : controllers) EXPECT_EQ(controller.relayed, 0);
+TEST_F(Sessions, AHeartbeatComesInFullOnlyIfAVerdictMayDependOnWhatHasChanged) {
+  links.reports = {{.state = protocol::LinkState::degraded}};
+  links.programs = {{.name = "model", .processes = 1}};
+  const auto words_after = [&](const std::function<void()>& change) {
+    for (Controller& controller : controllers) controller.words.clear();
+    change();
+    run(1s);
+    for (const Controller& controller : controllers) EXPECT_EQ(controller.words.size(), controllers[0].words.size());
+    return controllers[0].words.size();
+  };
+  EXPECT_EQ(words_after([] {}), 1);
+  EXPECT_EQ(words_after([&] { links.reports[0].delay_us = 7; }), 0);
+  EXPECT_EQ(words_after([&] { links.reports[0].since_us = links.programs[0].since_us = 20; }), 0);
+  EXPECT_EQ(words_after([&] { links.reports[0].since_us = 5'000; }), 1);
+  EXPECT_EQ(words_after([&] { links.reports[0].loss_ppm = protocol::kAllLostPpm; }), 1);
+  EXPECT_EQ(words_after([&] { links.programs[0].keeps_dying = true; }), 1);
+  EXPECT_EQ(words_after([&] { links.is_behind = true; }), 1);
+  EXPECT_EQ(words_after([&] { session.note_news(); }), 1);
+}
+
+TEST_F(Sessions, ANewConnectionGetsTheHeartbeatInFull) {
+  const std::uint32_t other = (own() + 1) % controllers.size();
+  controllers[other].words.clear();
+  session.failed(other, now);
+  run(2s);
+  EXPECT_EQ(controllers[other].words.size(), 1);
 }
 
 TEST_F(Sessions, AllGetNewsAtOnceAndEveryHeartbeatWhileItsOwnIsSilent) {

@@ -348,7 +348,7 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForTheVerdictOnAnAlarm) {
       .link = link_to(kEdgeA), .witness = kSwitch, .since_us = ahead_us - 44 * kMillisecond};
   pass(kSecond);
   lagging = true;
-  say(protocol::Heartbeat{now, ahead_us, {{kSwitch}, {alarm}}});
+  say(protocol::Heartbeat{now, ahead_us, {{kSwitch}, {alarm}}, 1});
   ask(1, Write{{ledger::SetPlant{std::make_shared<Layout>(ledger().plant().layout()), 1}}});
   pass(50 * kMillisecond);
   lagging = false;

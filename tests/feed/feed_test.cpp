@@ -80,10 +80,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   std::vector<std::string> second_agents;
   Feed feed{*this,
             counts,
-            {[this](std::uint64_t, const Heartbeat& heartbeat) {
-               heard = heartbeat.links.nodes;
-               return Ack{};
-             },
+            {[this](std::uint64_t, const Heartbeat& heartbeat) { heard = heartbeat.links.nodes; },
              {},
              [this](const Grant& /*grant*/) { return is_doubted; },
              [this](NodeIndex, const Hello& hello) { return hello.address == "here" ? rival_word : std::nullopt; },
@@ -155,9 +152,24 @@ TEST_F(Feeds, N2120ARevokedKeyFromBeforeARestoreCountsOnceItsAgentStaysAway) {
 TEST_F(Feeds, AHeartbeatNeedsNoSubscriptionAndCountsOnlyForTheAgentsOwnNodes) {
   say(Heartbeat{.links = {{kSwitch, kCamera, kEdgeA, 99}}});
   EXPECT_THAT(heard, ElementsAre(kSwitch, kCamera));
-  EXPECT_EQ(told<Ack>(), 0);
-  say(Heartbeat{.wants_ack = true});
-  EXPECT_EQ(told<Ack>(), 1);
+}
+
+TEST_F(Feeds, ABeatRepeatsAsMuchOfTheLastHeartbeatAsTheAgentMaySayByThen) {
+  say(Heartbeat{.links = {{kSwitch, kCamera}}});
+  const auto heard_in_a_beat = [&] {
+    heard = {kEdgeA};
+    say(Beat{});
+    return heard;
+  };
+  rival_word = plant_now;
+  EXPECT_THAT(heard_in_a_beat(), ElementsAre());
+  rival_word.reset();
+  EXPECT_THAT(heard_in_a_beat(), ElementsAre(kSwitch, kCamera));
+  Layout layout = ledger.plant().layout();
+  layout.nodes[kSwitch].id = "another";
+  feed.on_new_plant(ledger::genesis(std::make_shared<const Plant>(std::move(layout)), 1));
+  feed.on_frame(1, encode(ToController(Beat{})));
+  EXPECT_THAT(heard, ElementsAre());
 }
 
 TEST_F(Feeds, OnlyASubscriberGetsATableAndChanges) {
@@ -210,8 +222,9 @@ TEST_F(Feeds, ABookmarkFromBeforeARestoreOrForAnotherSliceCountsForNothing) {
 TEST_F(Feeds, HeartbeatsAreAnsweredWhileATableIsBeingMadeAndChangesWaitForIt) {
   say(Subscribe{1});
   admit("a", kEdgeA);
-  say(Heartbeat{.wants_ack = true});
+  outlet.answer(1, 0, now);
   Orders orders = feed.take_orders();
+  orders.emplace_back(StandingAnswer{.at = now, .until = now + 100ms});
   const Order table = take_welcomes(orders).at(0);
   outlet.take(orders, now);
   EXPECT_THAT(messages_in(output()), (are<protocol::Welcome, Ack>()));

@@ -411,13 +411,33 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
   EXPECT_TRUE(judge(plant, evidence, health, now).verdicts.empty());
 }
 
+TEST_F(Verdicts, AHeartbeatThatRepeatsTheLastIsNewsOnlyWhenItsSilenceComesOfAge) {
+  const PlantTime since = now;
+  protocol::Heartbeat word{
+      .links = {.nodes = {sw(0)}, .reports = {{.link = edge_link(0), .witness = sw(0), .since_us = micros(since)}}},
+      .digest = 7};
+  // Its clock runs a little ahead of the controller's from the second on.
+  const auto is_news_at = [&](Duration age, Duration ahead) {
+    word.local_us = micros(since + age);
+    word.plant_us = word.local_us;
+    return evidence.hear(plant, sw(0) + 1, word, since + age - ahead);
+  };
+  EXPECT_TRUE(is_news_at(50ms, 0us));
+  EXPECT_FALSE(is_news_at(150ms, 300us));
+  EXPECT_EQ(evidence.of(sw(0)).sent(), since + 150ms - 300us);
+  EXPECT_TRUE(is_news_at(timers::kDownAfter, 300us));
+  EXPECT_FALSE(is_news_at(800ms, 0us));
+  EXPECT_TRUE(is_news_at(timers::kFailAfter, 300us));
+  EXPECT_FALSE(is_news_at(2s, 0us));
+}
+
 TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
   const protocol::RelayKey key{1, 2};
   evidence.hear(plant, edge(0) + 1, {.plant_us = micros(now), .links = {.nodes = {edge(0)}, .relay_key = key}}, now);
   out_of_touch.insert(edge(0));
   pass(200ms);
   const auto believed = [&](const protocol::RelayedReport& report) {
-    evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {.nodes = {sw(0)}, .relayed = {report}}}, now);
+    evidence.hear(plant, report, now);
     const protocol::RelayedReport* known = evidence.of(edge(0)).relayed_on(edge_link(0), {}, now);
     return known != nullptr ? std::optional(known->silent_for_us) : std::nullopt;
   };
@@ -435,7 +455,7 @@ TEST_F(Verdicts, U19OnlyItsWitnessCanMakeARelayedReport) {
 TEST_F(Verdicts, U19NorIsOneBelievedWhoseWitnessHasNoKnownKey) {
   evidence = {};
   const protocol::RelayedReport report{.witness = edge(0), .link = edge_link(0), .at_us = micros(now)};
-  evidence.hear(plant, sw(0) + 1, {.plant_us = micros(now), .links = {.nodes = {sw(0)}, .relayed = {report}}}, now);
+  EXPECT_FALSE(evidence.hear(plant, report, now));
   EXPECT_EQ(evidence.of(edge(0)).relayed_on(edge_link(0), {}, now), nullptr);
 }
 

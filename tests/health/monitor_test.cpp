@@ -29,13 +29,26 @@ class Offers : public ::testing::Test, ledger::CommandLog {
       for (const replica::Member from : {0, 1, 0}) {
         monitors.at(from).work(at(from));
         for (auto& [to, message] : monitors.at(from).take_output().to_peers) {
-          if (to < 2 && !mute.at(from)) monitors.at(to).on_peer(at(to), from, std::move(message));
+          if (to == 2 || mute.at(from)) continue;
+          words_sent += std::holds_alternative<Words>(message) ? 1 : 0;
+          monitors.at(to).on_peer(at(to), from, message);
         }
       }
     }
   }
 
-  protocol::Ack ask(replica::Member member) { return monitors.at(member).on_heartbeat(at(member), 1, {}); }
+  protocol::Ack ask(replica::Member member) {
+    monitors.at(member).on_heartbeat(at(member), 1, {});
+    answers.at(member) = monitors.at(member).renew_answer(at(member)).value_or(answers.at(member));
+    const protocol::StandingAnswer::Question question{.came = at(member).now};
+    EXPECT_TRUE(answers.at(member).holds_for(question));
+    return answers.at(member).to(question);
+  }
+
+  // Of the agent of `edge`, which subscribes to that controller.
+  protocol::Heartbeat beat(Micros local_us, std::uint32_t controller) {
+    return {local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, controller, true, 0, 0, controller + 1};
+  }
 
   ledger::Tables tables = ledger::genesis(testing::small_plant(), 1);
   NodeIndex edge =
@@ -43,7 +56,9 @@ class Offers : public ::testing::Test, ledger::CommandLog {
   std::array<PlantClock, 2> clocks;
   std::array<Monitor, 2> monitors{Monitor(0, 3, *this, clocks[0]), Monitor(1, 3, *this, clocks[1])};
   std::array<replica::Index, 2> applied{};
+  std::array<protocol::StandingAnswer, 2> answers;
   std::array<bool, 2> mute{};
+  int words_sent = 0;
   HostTime now{1s};
   replica::Member stepping = 1;
   Duration step{};  // of that member's clock
@@ -58,6 +73,16 @@ TEST_F(Offers, AFollowerThatLagsMakesNoneUntilItHasCaughtUp) {
   EXPECT_EQ(ask(1).offer, Offer::none);
   applied[1] = 100;
   EXPECT_EQ(ask(1).offer, Offer::follower);
+}
+
+TEST_F(Offers, AStandingAnswerRunsOutWhenTheOfferWouldHaveBeenWithdrawn) {
+  EXPECT_EQ(ask(0).offer, Offer::leader);
+  EXPECT_LE(answers[0].until, now + 100ms);
+  applied[0] = 100;
+  HostTime until = kLongAgo;
+  for (; ask(1).offer == Offer::follower; pass(10ms)) until = std::max(until, answers[1].until);
+  EXPECT_LE(until, now);
+  EXPECT_GT(until, now - 20ms);
 }
 
 TEST_F(Offers, U19AControllerLearnsTheNewestKeyOfAnAgentThatOnlyAnotherHasHeard) {
@@ -143,9 +168,6 @@ TEST_F(Offers, TheLeaderLearnsWhenAFollowerWentOnFromTheLog) {
 }
 
 TEST_F(Offers, AFollowerRelaysItsSubscribersHeartbeatsAndALateOneUndoesNoNews) {
-  const auto beat = [&](Micros local_us, std::uint32_t controller) {
-    return protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, controller};
-  };
   monitors[1].on_heartbeat(at(1), 7, beat(1, 1));
   EXPECT_TRUE(monitors[0].agents(at(0)).empty());
   pass(20ms);
@@ -190,18 +212,52 @@ TEST_F(Offers, ALeaderThatHearsNoMajorityTakesNoAgentToBeAbsent) {
   EXPECT_TRUE(monitors[0].awaits_agents(now));
 }
 
-TEST_F(Offers, AFollowerAlsoRelaysAnAgentWhoseOwnControllerHasStoppedDoingSo) {
-  const auto leader_hears = [&](Micros local_us) {
-    const auto beat = protocol::Heartbeat{local_us, ask(0).clock.value().plant_us, {.nodes = {edge}}, 2};
-    monitors[1].on_heartbeat(at(1), 7, beat);
-    pass(30ms);
-    return !monitors[0].agents(at(0)).empty();
+TEST_F(Offers, AFollowerAlsoTellsOfAnAgentThatAsksItWhileItsOwnControllerIsSilent) {
+  protocol::Heartbeat news = beat(1, 2);
+  news.wants_ack = false;
+  monitors[1].on_heartbeat(at(1), 7, news);
+  pass(50ms);
+  EXPECT_TRUE(monitors[0].agents(at(0)).empty());
+  monitors[1].on_heartbeat(at(1), 7, beat(2, 2));
+  pass(30ms);
+  EXPECT_FALSE(monitors[0].agents(at(0)).empty());
+}
+
+TEST_F(Offers, AWordGoesFromOneControllerToAnotherOnlyIfThatLacksIt) {
+  Micros local_us = 0;
+  const auto leader_hears_for_a_second = [&](std::uint32_t controller) {
+    for (int count = 0; count < 10; ++count) {
+      const protocol::Heartbeat word = beat(++local_us, controller);
+      monitors[1].on_heartbeat(at(1), 7, word);
+      pass(100ms);
+      EXPECT_EQ(monitors[0].heard_us(edge), word.plant_us);
+    }
+    return monitors[0].agents(at(0)).at(0).controller;
   };
-  monitors[1].on_peer(at(1), 2, Relay{{{7, {1, ask(0).clock.value().plant_us, {.nodes = {edge}}, 2}}}});
-  pass(100ms);
-  EXPECT_FALSE(leader_hears(2));
-  pass(70ms);
-  EXPECT_TRUE(leader_hears(3));
+  monitors[0].on_heartbeat(at(0), 7, beat(local_us, 1));
+  EXPECT_EQ(leader_hears_for_a_second(1), 1);
+  EXPECT_EQ(words_sent, 0);
+  EXPECT_EQ(leader_hears_for_a_second(2), 2);
+  EXPECT_EQ(words_sent, 1);
+}
+
+TEST_F(Offers, ARelayedReportIsPassedOnOnceAndOnlyIfItIsProven) {
+  const protocol::RelayKey key{1, 2};
+  monitors[1].relay_keys().hear({edge, key, 0});
+  protocol::RelayedReport report{.witness = edge, .at_us = ask(0).clock.value().plant_us};
+  const auto passed_on = [&] {
+    now += 20ms;
+    monitors[1].on_relayed(at(1), {{report}});
+    monitors[1].work(at(1));
+    return std::ranges::count_if(monitors[1].take_output().to_peers, [](const auto& message) {
+      const auto* heard = std::get_if<Heard>(&message.second);
+      return message.first == 0 && heard != nullptr && heard->relayed.size() == 1;
+    });
+  };
+  EXPECT_EQ(passed_on(), 0);
+  report.proof = proof_of(report, key);
+  EXPECT_EQ(passed_on(), 1);
+  EXPECT_EQ(passed_on(), 0);
 }
 
 }  // namespace

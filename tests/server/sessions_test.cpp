@@ -45,9 +45,11 @@ class SessionsTest : public testing::Test {
   Cuts cuts_{3};
   controller::SessionId session_ = 0;
   std::vector<std::optional<std::string>> frames_;
+  Micros last_beat_us_ = 0;
   Sessions sessions_{2, 1, cuts_, loop_, [this](const Sessions::Arrival& arrival) {
                        session_ = arrival.session;
                        frames_.push_back(arrival.frame);
+                       if (arrival.beat) last_beat_us_ = arrival.beat->local_us;
                      }};
   net::Listener listener_{loop_, {"127.0.0.1", 0}, net::Credentials(issuer_.controller(0, {})), [this](net::Channel) {
                             return sessions_.route();
@@ -63,6 +65,16 @@ TEST_F(SessionsTest, SendTheLastFramesBeforeClosing) {
   run_until([&] { return closed_ && frames_.size() == 2; });
   EXPECT_THAT(answers_, ElementsAre("onetwo"));
   EXPECT_THAT(frames_, ElementsAre(hello({"edge-1"}), std::nullopt));
+}
+
+TEST_F(SessionsTest, AnswerHeartbeatsAndPassOnTheLatest) {
+  greet();
+  sessions_.send({protocol::StandingAnswer{.at = host_time(monotonic_now()), .until = host_time(kNever)}});
+  for (std::size_t count = 1; count <= 20; ++count) {
+    agent_->send(encode(protocol::ToController(protocol::Beat{static_cast<Micros>(count), {}, true})));
+    run_until([&] { return answers_.size() == count; });
+  }
+  run_until([&] { return last_beat_us_ == 20; });
 }
 
 TEST_F(SessionsTest, LetAnAgentSpeakOnlyForItsOwnNodes) {

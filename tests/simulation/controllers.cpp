@@ -83,6 +83,7 @@ Controllers::Session Controllers::connect(Member member, std::uint8_t rank, OnFr
   const Process& process = group[member].process;
   if (process.up()) {
     shells_[member].sessions.emplace(numbers_ + 1, std::move(on_frame));
+    shells_[member].intake.open(numbers_ + 1);
     if (handshake_time_ > 0) shells_[member].handshakes.emplace(numbers_ + 1, rank);
     shake_hands(member);
   } else {
@@ -154,15 +155,16 @@ void Controllers::shake_hands(Member member) {
 }
 
 void Controllers::send(const Session& session, std::string frame) {
-  to_session(session, [id = session.id, frame = std::move(frame)](Shell& shell, Micros now) {
-    shell.core->on_agent(id, frame, now);
+  to_session(session, [this, id = session.id, frame = std::move(frame)](Shell& shell, Micros now) {
+    const auto admits = [](const protocol::Hello&) { return true; };
+    world_.require(shell.intake.take(id, frame, admits, shell.outlet, host_time(now)), "an agent floods a controller");
   });
 }
 
 void Controllers::hang_up(const Session& session) {
-  to_session(session, [id = session.id](Shell& shell, Micros now) {
+  to_session(session, [id = session.id](Shell& shell, Micros /*now*/) {
     shell.sessions.erase(id);
-    shell.core->on_agent_closed(id, now);
+    shell.intake.close(id);
   });
 }
 
@@ -175,6 +177,10 @@ void Controllers::turn(Member member) {
   Group::Host& host = group[member];
   shake_hands(member);
   read_sockets(member);
+  if (feed::Intake& intake = shells_[member].intake; intake.next_due() <= host_time(host.process.now())) {
+    for (const feed::Arrival& arrival : intake.collect()) shells_[member].core->on_agent(arrival, host.process.now());
+    intake.note_read();
+  }
   // Wall clocks lie years apart and run backwards, which must change nothing but the stamps. One also jumps at
   // each start. Two that jumped alike, or the only one, would pass for a long outage. So would two that are ahead of
   // two leaders' stamps by the same time, so no two pairs are equally far apart.
@@ -211,7 +217,9 @@ void Controllers::turn(Member member) {
       host.replica->compact(compact.index, replica::source_of(bytes_of(ledger::save_tables(*compact.view))));
     });
   }
-  const Micros due = std::min(shells_[member].core->next_poll(), micros(shells_[member].outlet.next_due()));
+  const Shell& shell = shells_[member];
+  const Micros due =
+      std::min(shell.core->next_poll(), micros(std::min(shell.outlet.next_due(), shell.intake.next_due())));
   host.process.wake(due - host.process.now());
 }
 
@@ -240,7 +248,9 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
   for (auto& [id, frame] : output.frames) tell(id, std::move(frame));
   for (const controller::SessionId id : output.close) {
     tell(id, std::nullopt);
-    if (passes(member, id)) shell.sessions.erase(id);
+    if (!passes(member, id)) continue;
+    shell.sessions.erase(id);
+    shell.intake.close(id);
   }
 }
 

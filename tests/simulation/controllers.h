@@ -70,6 +70,7 @@ class Controllers final : public Tenant {
   using Input = std::function<void(Shell&, Micros now)>;
   struct Shell {
     std::unique_ptr<controller::Controller> core;
+    feed::Intake intake;
     feed::Outlet outlet{};
     Micros tables_busy_until = 0;
     std::vector<Planner> planners;

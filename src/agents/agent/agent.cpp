@@ -219,7 +219,6 @@ class Agent::Parts final : private dataplane::Listener {
     notices.poll(now_);
     if (serving()) {
       if (tick && !session.is_served()) hearsay.ask(now_);
-      if (tick) dataplane.relay(relay_.tick(session.is_answered(), now_.plant), now_);
       if (tick) devices.tick(now_, output_.pings);
       probe.poll(now_);
       for (const protocol::Checked& fact : facts.take_reports(tick, now_)) session.send(fact);
@@ -359,7 +358,15 @@ class Agent::Parts final : private dataplane::Listener {
     monitor.tick(late_us, now_);
     if (session.expects_crowd(host_time(now_.local))) monitor.expect_stalls(micros(timers::kTableStall));
     send_pulses();
-    if (serving()) monitor.send_keep_alives(now_, session.expects_table());
+    if (!serving()) return;
+    const Uplink uplink = relay_.is_in_touch(session.is_answered(), now_.plant)
+                              ? Uplink{.distance = 0}
+                              : monitor.nearest_uplink(relay_.uplink(), now_);
+    monitor.set_distance(uplink.distance);
+    monitor.send_keep_alives(now_, session.expects_table());
+    std::vector<protocol::RelayedReport> due = relay_.take_due(uplink, now_.plant);
+    if (due.empty()) return;
+    uplink.link ? dataplane.relay(*uplink.link, due, now_) : session.relay(std::move(due));
   }
 
   void count_what_has_crossed() { dataplane.count(last_stretch_.settle(devices.reaches(), now_), now_); }
@@ -384,7 +391,7 @@ class Agent::Parts final : private dataplane::Listener {
     devices.report(now_, reports.reports);
     reports.programs = programs_.reports(now_);
     reports.relay_key = settings.relay_key;
-    reports.relayed = relay_.on_heartbeat(reports, now_.plant);
+    relay_.on_heartbeat(reports, now_.plant);
     return reports;
   }
 

@@ -137,6 +137,17 @@ void LinkMonitor::tick(Micros late_us, const Moment& now) {
   tick_local_ = now.local;
 }
 
+Uplink LinkMonitor::nearest_uplink(const Uplink& present, const Moment& now) const {
+  Uplink best;
+  for (const PortIndex port : active_) {
+    if (!sessions_[port]) continue;
+    const Uplink one{protocol::way_out(ports_[port]), sessions_[port]->distance(shared_, now.local)};
+    if (one.exists() && (one.distance < best.distance || (one.distance == best.distance && one.link == present.link)))
+      best = one;
+  }
+  return best;
+}
+
 void LinkMonitor::send_keep_alives(const Moment& now, bool expects_table) {
   MonitorSettings told = shared_;
   if (expects_table) told.stalls_us = std::max(told.stalls_us, micros(timers::kTableStall));

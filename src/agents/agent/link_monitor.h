@@ -13,6 +13,7 @@
 #include "agent/link_session.h"
 #include "agent/lost_time.h"
 #include "agent/pulse_needs.h"
+#include "agent/report_relay.h"
 #include "agent/settings.h"
 #include "agent/ways.h"
 #include "model/timers.h"
@@ -41,6 +42,10 @@ class LinkMonitor {
   void tick(Micros late_us, const dataplane::Moment& now);
   // As if the host had just stalled it more than once.
   void expect_stalls(Micros stall_us) { shared_.stalls_us = std::max(shared_.stalls_us, stall_us); }
+  // The neighbour that is nearest to a controller. Among equals it keeps the present one.
+  [[nodiscard]] Uplink nearest_uplink(const Uplink& present, const dataplane::Moment& now) const;
+  // For the keep-alives to tell.
+  void set_distance(std::uint8_t distance) { shared_.distance = distance; }
   // Loading a table stalls an agent, so the other ends are warned of one.
   void send_keep_alives(const dataplane::Moment& now, bool expects_table);
   void receive(dataplane::PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,

@@ -36,6 +36,9 @@ constexpr double kDropoutsForEachSingleLoss = 0.1;
 constexpr double kExcessOutages = 2;
 constexpr double kLossAverageOver = 256;  // keep-alives
 
+// A link that has fallen silent may still carry reports in one direction. Any other way comes first.
+constexpr int kDistanceOverASilence = protocol::kNoWayToControllers / 2;
+
 // The last keep-alive that may be missed gets a little time to be late. The steps let one look serve many links.
 Micros detection_time_after(Micros awake, const MonitorSettings& settings) {
   const Micros step = settings.tick_us / 5;
@@ -91,7 +94,8 @@ protocol::KeepAlive LinkSession::keep_alive(const MonitorSettings& settings, con
           .deaf_ms = static_cast<std::uint16_t>(deaf_ms),
           .stalls_ms = static_cast<std::uint8_t>(settings.stalls_us / kMillisecond),
           .correction_us = now.correction_us,
-          .echo = echo_};
+          .echo = echo_,
+          .distance = settings.distance};
 }
 
 bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
@@ -130,6 +134,7 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
 
   received_awake_ = now.awake;
   far_stalls_ms_ = keep_alive.stalls_ms;
+  far_distance_ = keep_alive.distance;
   // A frame in its place would have been dropped.
   card_lead_us_ = -arrival.card_transit_us;
   refusing_ = is_clock_off() || sample.transit_us > link_delay_us_ + micros(timers::kMaxLag);
@@ -297,6 +302,12 @@ Micros LinkSession::due(const MonitorSettings& settings) const {
 
 Micros LinkSession::due_local(const MonitorSettings& settings) const {
   return heard_local_ + detection_time_after(0, settings) - settings.tick_us / 10;
+}
+
+std::uint8_t LinkSession::distance(const MonitorSettings& settings, Micros now_local) const {
+  if (inner_ || now_local - arrived_local_ >= micros(timers::kPromise)) return protocol::kNoWayToControllers;
+  const bool works = now_local - heard_local_ < settings.detect_multiplier * settings.tick_us;
+  return std::min<int>(far_distance_ + (works ? 1 : kDistanceOverASilence), protocol::kNoWayToControllers);
 }
 
 Micros LinkSession::stalls_us(const MonitorSettings& settings) const {

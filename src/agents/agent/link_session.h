@@ -26,9 +26,10 @@ struct MonitorSettings {
   std::int32_t detect_multiplier = 0;  // so many keep-alives may be missed
   std::uint16_t discriminator = 0;
   Micros clock_error_us = 0;
-  Micros stalls_us = 0;            // how late this host has made the process of late
-  Micros resumed_local = -kNever;  // when it last was late enough for a neighbour to miss it
-  Micros unread_us = 0;            // keep-alives of so long a time may have come that it has yet to read
+  Micros stalls_us = 0;                                   // how late this host has made the process of late
+  Micros resumed_local = -kNever;                         // when it last was late enough for a neighbour to miss it
+  std::uint8_t distance = protocol::kNoWayToControllers;  // as in protocol::KeepAlive
+  Micros unread_us = 0;  // keep-alives of so long a time may have come that it has yet to read
 };
 
 // A real frame that has come with more jitter than its link's profile allows.
@@ -107,6 +108,9 @@ class LinkSession {
     return is_fresh && !inner_ ? clock_.certain_lead_us() : 0;
   }
 
+  // From this end to a controller, by way of the other.
+  [[nodiscard]] std::uint8_t distance(const MonitorSettings& settings, Micros now_local) const;
+
   [[nodiscard]] bool is_inner() const { return inner_; }
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
@@ -137,6 +141,7 @@ class LinkSession {
   bool inner_;
   bool refusing_ = false;  // the last keep-alive was too late, or its clock was off
   std::uint8_t far_stalls_ms_ = 0;
+  std::uint8_t far_distance_ = protocol::kNoWayToControllers;
   std::uint16_t sequence_ = 0;            // the latest
   std::uint16_t confirmed_sequence_ = 0;  // of the last keep-alive which showed that the link works both ways
   Micros confirmed_awake_;                // when that came

@@ -29,21 +29,34 @@ std::uint64_t lot_of(const Settings& settings, std::uint64_t draw) {
   return XXH3_64bits_withSeed(settings.nodes.front().data(), settings.nodes.front().size(), draw);
 }
 
-// How long until one of the silences, or of the programs that have gone, is old enough for its next verdict.
-Duration until_next_verdict(const protocol::LinkReports& links, PlantTime now) {
-  Duration least(kNever);
-  const auto consider = [&](Micros since_us) {
-    const Duration age = now - plant_time(since_us);
-    if (age < timers::kFailAfter)
-      least = std::min(least, (age < timers::kDownAfter ? timers::kDownAfter : timers::kFailAfter) - age);
+// Instants are kept by the local clock, so each correction of plant time moves them a little.
+bool is_same_instant(Micros one_us, Micros other_us) { return std::abs(one_us - other_us) < kMillisecond; }
+
+// A link's measurements change all the time, and are only for people.
+bool is_about_the_same(std::int64_t one, std::int64_t other) {
+  constexpr std::int64_t kLeastChange = 1'000;  // microseconds, or millionths
+  return std::abs(one - other) < std::max(kLeastChange, std::abs(other) / 10);
+}
+
+// Whether the same verdicts follow from both.
+bool say_the_same(const protocol::Heartbeat& one, const protocol::Heartbeat& other) {
+  const auto of_agent = [](const protocol::Heartbeat& word) {
+    return std::tie(word.controller, word.cluster, word.era, word.links.nodes, word.links.is_behind,
+                    word.links.relay_key);
   };
-  for (const protocol::LinkReport& report : links.reports) {
-    if (report.state == protocol::LinkState::silent) consider(report.since_us);
-  }
-  for (const AttachedProgram& program : links.programs) {
-    if (program.processes == 0) consider(program.since_us);
-  }
-  return least;
+  const auto of_link = [](const protocol::LinkReport& report) {
+    return std::tuple(report.link, report.witness, report.way, report.state, report.loss_ppm == protocol::kAllLostPpm);
+  };
+  const auto is_same_link = [&](const protocol::LinkReport& a, const protocol::LinkReport& b) {
+    return of_link(a) == of_link(b) && is_same_instant(a.since_us, b.since_us) &&
+           is_about_the_same(a.loss_ppm, b.loss_ppm) && is_about_the_same(a.delay_us, b.delay_us) &&
+           is_about_the_same(a.offset_us, b.offset_us);
+  };
+  const auto is_same_program = [](AttachedProgram a, const AttachedProgram& b) {
+    return is_same_instant(std::exchange(a.since_us, b.since_us), b.since_us) && a == b;
+  };
+  return of_agent(one) == of_agent(other) && std::ranges::equal(one.links.reports, other.links.reports, is_same_link) &&
+         std::ranges::equal(one.links.programs, other.links.programs, is_same_program);
 }
 
 bool may_precede_table(const protocol::ToAgent& message) {
@@ -156,6 +169,10 @@ void Session::send_in_turn(const protocol::ToController& message, std::uint32_t 
   tell(turns[earlier_tries % turns.size()], message);
 }
 
+void Session::relay(std::vector<protocol::RelayedReport> reports) {
+  if (own_) tell(*own_, protocol::Relayed{std::move(reports)});
+}
+
 void Session::send_to_all(const protocol::ToController& message) {
   for (const std::uint32_t controller : preference_) {
     if (lines_[controller].open && lines_[controller].said) tell(controller, message);
@@ -170,18 +187,16 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
       line.unconfirmed += line.said ? 1 : 0;
     }
   }
-  // A controller that is late must get less to read, and not more, or it would never catch up.
-  if (!is_answered()) links.relayed.clear();
   const bool is_news = now >= next_news_;
   asks_now_ = false;
   next_news_ = plant_now ? now + until_next_verdict(links, *plant_now) : host_time(kNever);
-  protocol::ToController message = protocol::Heartbeat{micros(now),
-                                                       plant_now ? std::optional(micros(*plant_now)) : std::nullopt,
-                                                       std::move(links),
-                                                       own_,
-                                                       false,
-                                                       cluster_,
-                                                       is_answered() ? 0 : era_};
+  // News is always sent in full, so that a silence has just the age of its verdict when it is due.
+  if (protocol::Heartbeat word{.links = std::move(links), .controller = own_, .cluster = cluster_, .era = era_};
+      is_news || !say_the_same(word, word_)) {
+    word_ = std::move(word);
+    for (Line& line : lines_) line.has_word = false;
+  }
+  protocol::Beat beat{micros(now), plant_now ? std::optional(micros(*plant_now)) : std::nullopt};
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];
@@ -189,9 +204,10 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
     preferred &= controller != own_;
     // A controller that is paused for long would only wake to a backlog of old words.
     if (!line.open || !(asks || is_news) || line.missed >= kGivenUp) continue;
-    std::get<protocol::Heartbeat>(message).wants_ack = asks;
     line.asked |= asks;
-    tell(controller, message);
+    beat.wants_ack = asks;
+    beat.apply_to(word_);
+    tell(controller, std::exchange(line.has_word, true) ? protocol::ToController(beat) : word_);
   }
 }
 

@@ -10,8 +10,9 @@
 
 namespace hollowmere::agent {
 
-// Keeps a connection to every controller, and subscribes to the one with the best offer. That one relays its
-// heartbeats, so the others get only news from it, and heartbeats while it looks for another.
+// Keeps a connection to every controller, and subscribes to the one with the best offer. That one tells
+// the others of its heartbeats, so they get only news from it, and heartbeats while it looks for another. A heartbeat
+// that says nothing new is sent as a Beat.
 //
 // A controller's silence is counted in heartbeats sent, so a stall of this process is not held against it.
 class Session {
@@ -55,6 +56,8 @@ class Session {
   // The same at the first try. Later ones go to the other controllers in turn.
   void send_in_turn(const protocol::ToController& message, std::uint32_t earlier_tries);
   void send_to(std::uint32_t controller, const protocol::ToController& message) { tell(controller, message); }
+  // To its own controller, even if that has yet to give it a table.
+  void relay(std::vector<protocol::RelayedReport> reports);
   void send_to_all(const protocol::ToController& message);
   // Whether a controller has answered for the first time since the last call. It has missed what was sent to all.
   bool take_newcomer() { return std::exchange(has_newcomer_, false); }
@@ -80,6 +83,7 @@ class Session {
     bool asked = false;                   // and it has yet to answer
     int waits_in_vain = 0;                // tries in a row that stood in line for a handshake, and were not let in
     HostTime closed_at = kLongAgo;
+    bool has_word = false;  // it has been sent the present `word_` in full
     HostTime opened_at = kLongAgo;
     std::string outgoing;
 
@@ -109,6 +113,7 @@ class Session {
   std::uint64_t cluster_ = 0;
   std::uint64_t era_ = 0;
   std::optional<protocol::Bookmark> bookmark_;
+  protocol::Heartbeat word_;  // what its heartbeats say, apart from the fields of a Beat
   bool has_newcomer_ = false;
   bool had_table_ = false;
   bool cut_ = false;

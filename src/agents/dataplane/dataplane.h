@@ -112,8 +112,8 @@ class Dataplane {
   // What injected faults add to a ping's way from that port to its hosted device and back. Nothing if they lose it.
   virtual std::optional<Micros> round_trip(ResourceIndex stretch) = 0;
   [[nodiscard]] virtual std::uint8_t keep_alive_dscp() const = 0;
-  // To every neighbouring process, over a few of the links that lead there.
-  virtual void relay(std::span<const protocol::RelayedReport> reports, const Moment& now) = 0;
+  // Only if that direction leads from this process to another.
+  virtual void relay(ResourceIndex link, std::span<const protocol::RelayedReport> reports, const Moment& now) = 0;
 
   // Gives a grant its slots here, or a known one a new spec. Its stages here run nothing before `loaded_local`.
   virtual void install(const protocol::Install& install, Micros loaded_local, const Moment& now) = 0;

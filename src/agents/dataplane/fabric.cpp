@@ -164,20 +164,6 @@ Channel* Fabric::channel(std::string_view address, protocol::LinkName way) {
   return found == channels_.end() ? nullptr : &found->second;
 }
 
-std::vector<Port*> Fabric::best_ports_to_neighbours(std::size_t most) {
-  absl::flat_hash_map<const Channel*, std::vector<Port*>> by_channel;
-  for (Port* end : port_order_) {
-    if (end->channel == nullptr || end->node->silent) continue;
-    std::vector<Port*>& best = by_channel[end->channel];
-    best.push_back(end);
-    if (best.size() > most) best.erase(std::ranges::min_element(best, {}, &Port::worked_local));
-  }
-  std::vector<Port*> all;
-  for (const auto& [channel, best] : by_channel) all.insert(all.end(), best.begin(), best.end());
-  std::ranges::sort(all, {}, &Port::number);
-  return all;
-}
-
 // The links and passive switches that it names, and that a way from here crosses or may come to cross.
 std::vector<Fabric::NamedPart> Fabric::parts_of_ways(const Fault& fault) const {
   absl::flat_hash_set<NamedPart> crossed;

@@ -38,7 +38,6 @@ struct Port {
   bool is_one_way = false;  // a cable is impaired only in the direction that leaves here
   double loss = 0;
   Micros delay_us = 0;
-  Micros worked_local = -kNever;  // when a keep-alive last showed that the far end hears this one
   protocol::LinkName name = 0;
   Link link;
   SlotMeter bytes;
@@ -104,8 +103,6 @@ class Fabric {
   [[nodiscard]] Port* port_named(protocol::LinkName link);
   [[nodiscard]] Port* port_to(const Channel& channel, protocol::LinkName link);
   [[nodiscard]] Channel* channel(std::string_view address, protocol::LinkName way);
-  // For each channel, up to so many ports of running nodes: those that have worked last. They are in their order.
-  [[nodiscard]] std::vector<Port*> best_ports_to_neighbours(std::size_t most);
 
   [[nodiscard]] Port& port_at(PortIndex number) { return *port_order_[number]; }
   [[nodiscard]] const std::vector<Port*>& ports() { return port_order_; }

@@ -13,8 +13,6 @@ namespace hollowmere::dataplane {
 namespace {
 
 constexpr Micros kSweepEvery = kSecond;
-// For each neighbour. Two agents can have hundreds of ways between them, and a copy on each would swamp both.
-constexpr std::size_t kCopiesOfARelayedReport = 4;
 
 // Whether frames of that grant can be on their way, or about to be.
 bool has_frames(const Flow& flow, Micros now_us) {
@@ -112,7 +110,6 @@ void SimulatedDataplane::hand_over(Port& port, const protocol::KeepAlive& keep_a
                                    const Moment& now) {
   if (port.node->silent || !is_instant(keep_alive.age_us)) return;
   if (port.channel != nullptr) port.channel->note_keep_alive(keep_alive, arrived_local);
-  if (keep_alive.deaf_ms <= protocol::KeepAlive::kOnlyLate) port.worked_local = arrived_local;
   const Micros stamp_us = now.plant - (now.local - arrived_local);
   listener_.on_keep_alive(
       port.number, keep_alive,
@@ -151,12 +148,12 @@ void SimulatedDataplane::hand_over(Port& port, const protocol::Terms& terms, Mic
   if (!port.node->silent) listener_.on_terms(terms, port.out);
 }
 
-void SimulatedDataplane::relay(std::span<const protocol::RelayedReport> reports, const Moment& now) {
-  if (reports.empty()) return;
-  const std::vector<Port*> ends = fabric_.best_ports_to_neighbours(kCopiesOfARelayedReport);
-  for (const protocol::RelayedReport& report : reports) {
-    for (Port* end : ends) fabric_.send(*end, protocol::Relay{.report = report}, now.local);
-  }
+void SimulatedDataplane::relay(ResourceIndex link, std::span<const protocol::RelayedReport> reports,
+                               const Moment& now) {
+  Port* end = fabric_.port(link);
+  if (end == nullptr || end->channel == nullptr || end->node->silent) return;
+  for (const protocol::RelayedReport& report : reports)
+    fabric_.send(*end, protocol::Relay{.report = report}, now.local);
 }
 
 void SimulatedDataplane::hand_over(const Port& port, const protocol::Relay& relay, Micros /*arrived_local*/,

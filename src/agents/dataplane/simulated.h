@@ -26,7 +26,7 @@ class SimulatedDataplane : public Dataplane {
   void send(ResourceIndex link, protocol::Terms terms, const Moment& now) override;
   std::optional<Micros> round_trip(ResourceIndex stretch) override { return fabric_.round_trip(stretch); }
   [[nodiscard]] std::uint8_t keep_alive_dscp() const override { return fabric_.keep_alive_dscp(); }
-  void relay(std::span<const protocol::RelayedReport> reports, const Moment& now) override;
+  void relay(ResourceIndex link, std::span<const protocol::RelayedReport> reports, const Moment& now) override;
 
   void install(const protocol::Install& install, Micros loaded_local, const Moment& now) override;
   void start(GrantId grant, Micros first_release_us) override;

@@ -21,6 +21,7 @@ constexpr std::uint32_t kIndexBound = 1 << 28;
 struct Kind {
   std::size_t most_bytes = 0;  // once it is decoded
   bool is_paced = false;
+  bool is_heartbeat = false;
   std::size_t (*measure)(std::string_view fields) = nullptr;
 };
 
@@ -33,9 +34,11 @@ constexpr Kind kind_of() {
   constexpr std::size_t kMostBytes = kIsOneOf<Message, Tallies, Timings>    ? 256 * kMiB
                                      : kIsOneOf<Message, Hello, Heartbeat>  ? 32 * kMiB
                                      : kIsOneOf<Message, Misses, Testimony> ? 8 * kMiB
+                                     : kIsOneOf<Message, Relayed>           ? 64 * kKiB
                                                                             : 4 * kKiB;
-  return {kMostBytes, kIsOneOf<Message, Hello, Heartbeat, Subscribe, Unsubscribe, Tallies, Timings, Misses>,
-          decoded_size<Message>};
+  return {kMostBytes,
+          kIsOneOf<Message, Hello, Heartbeat, Beat, Relayed, Subscribe, Unsubscribe, Tallies, Timings, Misses>,
+          kIsOneOf<Message, Heartbeat, Beat>, decoded_size<Message>};
 }
 
 constexpr auto kKinds = []<class... Message>(const std::variant<Message...>* /*only_for_its_type*/) {
@@ -47,14 +50,14 @@ bool is_in_range(const Hello& hello) {
          std::ranges::all_of(hello.nodes, [](const std::string& name) { return name.size() <= kLongestName; });
 }
 
-bool is_in_range(const Heartbeat& heartbeat) {
-  const auto has_low_indexes = [](const auto& report) {
-    return report.link < kIndexBound && report.witness < kIndexBound &&
-           (!report.way || index_of_resource(std::max(report.way->first, report.way->last)) < kIndexBound);
-  };
-  return std::ranges::all_of(heartbeat.links.reports, has_low_indexes) &&
-         std::ranges::all_of(heartbeat.links.relayed, has_low_indexes);
-}
+constexpr auto kHasLowIndexes = [](const auto& report) {
+  return report.link < kIndexBound && report.witness < kIndexBound &&
+         (!report.way || index_of_resource(std::max(report.way->first, report.way->last)) < kIndexBound);
+};
+
+bool is_in_range(const Heartbeat& heartbeat) { return std::ranges::all_of(heartbeat.links.reports, kHasLowIndexes); }
+
+bool is_in_range(const Relayed& relayed) { return std::ranges::all_of(relayed.reports, kHasLowIndexes); }
 
 bool is_in_range(const Timings& timings) {
   return std::ranges::all_of(
@@ -80,11 +83,12 @@ bool InputLoad::is_excessive() const { return bytes > kMostDecodedBytes || paced
 
 bool AgentFrame::next() {
   if (rest_.done()) return false;
-  present_ = rest_;
   kind_ = rest_.get<std::size_t>();
   if (kind_ >= kKinds.size()) throw DecodeError("unknown kind of message");
   const Kind& kind = kKinds[kind_];
-  const std::size_t bytes = kind.measure(rest_.get<std::string_view>());
+  const auto fields = rest_.get<std::string_view>();
+  bytes_ = {bytes_.end(), fields.end()};
+  const std::size_t bytes = kind.measure(fields);
   if (bytes > kind.most_bytes)
     throw DecodeError(fmt::format("it would take {} bytes of memory, and may take {}", bytes, kind.most_bytes));
   load_.bytes += sizeof(ToController) + bytes;
@@ -93,8 +97,10 @@ bool AgentFrame::next() {
   return true;
 }
 
+bool AgentFrame::is_heartbeat() const { return kKinds[kind_].is_heartbeat; }
+
 ToController AgentFrame::message() const {
-  auto message = Decoder(present_).get<ToController>();
+  auto message = Decoder(bytes_).get<ToController>();
   if (!std::visit([](const auto& one) { return is_in_range(one); }, message))
     throw DecodeError("a field is out of range");
   return message;

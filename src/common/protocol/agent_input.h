@@ -26,11 +26,15 @@ struct InputLoad {
 // The messages of one frame. Each is measured before it is decoded. All calls throw DecodeError.
 class AgentFrame {
  public:
-  explicit AgentFrame(std::string_view bytes) : rest_(bytes), present_(bytes) {}
+  explicit AgentFrame(std::string_view bytes) : rest_(bytes), bytes_(bytes.substr(0, 0)) {}
 
   // Goes to the next message. False if there is none.
   bool next();
   [[nodiscard]] bool is_hello() const { return kind_ == 0; }
+  // A Heartbeat or a Beat.
+  [[nodiscard]] bool is_heartbeat() const;
+  // The message as it stands in the frame.
+  [[nodiscard]] std::string_view bytes() const { return bytes_; }
   // No index in it can wrap around when it is made a part's, and no enumerator that goes into the ledger is unknown.
   [[nodiscard]] ToController message() const;
   // Of the messages so far.
@@ -38,7 +42,7 @@ class AgentFrame {
 
  private:
   Decoder rest_;
-  Decoder present_;
+  std::string_view bytes_;
   std::size_t kind_ = 0;
   InputLoad load_;
 };

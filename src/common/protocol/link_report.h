@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/clocks.h"
 #include "model/attached.h"
 #include "model/plant.h"
 #include "model/ways.h"
@@ -55,6 +56,7 @@ struct RelayedReport {
 struct RelayKey {
   std::uint64_t high = 0;
   std::uint64_t low = 0;
+  bool operator==(const RelayKey&) const = default;
   TAGS(high = 1, low = 2);
 };
 
@@ -63,11 +65,12 @@ struct LinkReports {
   std::vector<NodeIndex> nodes;           // ascending, with the devices that are not hosted
   std::vector<LinkReport> reports;        // of the links that are not up
   std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
-  Micros stall_us = 0;                    // the longest of its host's recent stalls
   bool is_behind = false;                 // its host is short of processor time (agent/lost_time.h)
-  std::vector<RelayedReport> relayed;     // for other agents (agent/report_relay.h)
   std::optional<RelayKey> relay_key;      // that proves what it has others relay from now on
-  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relayed = 6, stall_us = 4, relay_key = 50);
+  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relay_key = 50);
 };
+
+// How long until one of the silences, or of the programs that have gone, is old enough for its next verdict.
+Duration until_next_verdict(const LinkReports& links, PlantTime now);
 
 }  // namespace hollowmere::protocol

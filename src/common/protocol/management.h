@@ -37,7 +37,8 @@ struct Hello {
   TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9, time_mark = 40);
 };
 
-// Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict.
+// Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict. One that
+// would only repeat the last on its connection is sent as a Beat.
 struct Heartbeat {
   Micros local_us = 0;                      // the agent's monotonic clock
   std::optional<Micros> plant_us;           // once it has been told the time
@@ -45,8 +46,30 @@ struct Heartbeat {
   std::optional<std::uint32_t> controller;  // the one that it subscribes to
   bool wants_ack = false;
   std::uint64_t cluster = 0;  // whose time and table it has, if it has been told
-  std::uint64_t era = 0;      // of that time (Clock::era), while it has no controller
-  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30, era = 41);
+  std::uint64_t era = 0;      // of that time (Clock::era)
+  // Controllers fill this in. Two that have the same are of one process, and differ only in what a Beat has.
+  std::uint64_t digest = 0;
+  TAGS(local_us = 1, plant_us = 2, links = 3, controller = 4, wants_ack = 5, cluster = 30, era = 41, digest = 42);
+};
+
+// The last Heartbeat on this connection still holds, with these fields in place of its own.
+struct Beat {
+  Micros local_us = 0;
+  std::optional<Micros> plant_us;
+  bool wants_ack = false;
+  TAGS(local_us = 1, plant_us = 2, wants_ack = 3);
+
+  void apply_to(Heartbeat& heartbeat) const {
+    heartbeat.local_us = local_us;
+    heartbeat.plant_us = plant_us;
+    heartbeat.wants_ack = wants_ack;
+  }
+};
+
+// The word of agents that no controller answers. Only an agent whose own last heartbeat has been answered sends this.
+struct Relayed {
+  std::vector<RelayedReport> reports;
+  TAGS(reports = 1);
 };
 
 // Ends each frame that changes an agent's table, which is then the ledger's at that revision.
@@ -116,7 +139,7 @@ struct Tallies {
 };
 
 using ToController = std::variant<Hello, Heartbeat, Subscribe, Unsubscribe, Started, Tallies, Timings, Confirmed,
-                                  Checked, Vacated, Misses, Testimony, HostCheck>;
+                                  Checked, Vacated, Misses, Testimony, HostCheck, Beat, Relayed>;
 
 // The Hello is wrong, for example because it names a node that the plant lacks.
 struct Rejected {

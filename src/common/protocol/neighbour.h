@@ -29,6 +29,9 @@ struct Header {
   PACKED_FIELDS;
 };
 
+// As a KeepAlive's `distance`. No report is relayed further than this.
+inline constexpr std::uint8_t kNoWayToControllers = 64;
+
 // Each end of a link sends one at each tick. It is BFD's control packet, with timestamps.
 struct KeepAlive {
   // The last one that came the other way.
@@ -52,6 +55,8 @@ struct KeepAlive {
   Micros correction_us = 0;    // all that the controllers have added to that clock
   Micros age_us = 0;           // as a Frame's: from the simulated network card's stamp until it is on the wire
   std::optional<Echo> echo;
+  // How many agents lie between the sender and a controller that answers (agent/report_relay.h).
+  std::uint8_t distance = kNoWayToControllers;
   PACKED_FIELDS;
 };
 

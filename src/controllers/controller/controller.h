@@ -7,6 +7,7 @@
 #include "controller/log_entry.h"
 #include "controller/outbox.h"
 #include "controller/restored_access.h"
+#include "feed/intake.h"
 #include "ledger/ledger.h"
 #include "repair/sizes.h"
 
@@ -45,7 +46,8 @@ class Controller {
   void on_turned_away(std::uint64_t puts);
   // One frame. A session begins with its first frame; one that makes no sense is closed.
   void on_agent(SessionId session, std::string_view bytes, Micros now, ledger::ShortKey key = 0);
-  void on_agent_closed(SessionId session, Micros now);
+  // The same for what a feed::Intake has collected. Only there are heartbeats answered.
+  void on_agent(const feed::Arrival& arrival, Micros now);
   void on_planned(job_pool::Finished finished, Micros now);
   // Once for each epoch whose snapshot it has been given.
   void on_former_access(std::uint64_t epoch, FormerAccess former);

@@ -1,6 +1,7 @@
 #include "feed/feed.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 #include <algorithm>
 #include <iterator>
 #include <numeric>
@@ -51,7 +52,15 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
     const auto found = sessions_.find(id);
     if (std::holds_alternative<protocol::Hello>(message) != (found == sessions_.end())) return close(id);
     const Overloaded take{[&](protocol::Hello& hello) { greet(id, std::move(hello), key); },
-                          [&](protocol::Heartbeat& heartbeat) { hear(found->second, std::move(heartbeat)); },
+                          [&](protocol::Heartbeat& heartbeat) {
+                            const protocol::Beat beat{heartbeat.local_us, heartbeat.plant_us, heartbeat.wants_ack};
+                            take_word(found->second, std::move(heartbeat));
+                            hear(found->second, beat);
+                          },
+                          [&](const protocol::Beat& beat) { hear(found->second, beat); },
+                          [&](const protocol::Relayed& relayed) {
+                            if (!found->second.named.empty() && !is_foreign(found->second)) listeners_.relayed(relayed);
+                          },
                           [&](const protocol::Subscribe& subscription) { subscribe(found->second, subscription); },
                           [&](protocol::Unsubscribe) {
                             stop_feeding(found->second);
@@ -123,16 +132,38 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
   return nodes;
 }
 
-void Feed::hear(Session& session, protocol::Heartbeat heartbeat) {
-  session.cluster = std::exchange(heartbeat.cluster, 0);
-  if (is_foreign(session)) heartbeat = {.local_us = heartbeat.local_us, .wants_ack = heartbeat.wants_ack};
-  keep_own_word(heartbeat, session.hosted);
-  if (std::ranges::any_of(session.named,
-                          [&](NodeIndex node) { return listeners_.rival(node, session.hello).has_value(); }))
-    heartbeat.links = {};
+void Feed::on_arrival(const Arrival& arrival) {
+  if (!arrival.frame) return close(arrival.session);
+  if (!arrival.beat) return on_frame(arrival.session, *arrival.frame, arrival.key);
+  const auto found = sessions_.find(arrival.session);
+  if (found == sessions_.end()) return close(arrival.session);
+  if (arrival.heartbeat) take_word(found->second, std::move(*arrival.heartbeat));
+  hear(found->second, *arrival.beat);
+}
+
+void Feed::take_word(Session& session, protocol::Heartbeat heartbeat) {
+  session.word = std::move(heartbeat);
+  session.own_word.reset();
+}
+
+void Feed::hear(Session& session, const protocol::Beat& beat) {
   listeners_.before_heartbeat(session.hello);
-  const protocol::Ack ack = listeners_.heartbeat(session.hello.boot, heartbeat);
-  if (heartbeat.wants_ack) tell(session, ack, true);
+  if (is_foreign(session)) return listeners_.heartbeat(session.hello.boot, {.local_us = beat.local_us});
+  if (std::ranges::any_of(session.named,
+                          [&](NodeIndex node) { return listeners_.rival(node, session.hello).has_value(); })) {
+    return listeners_.heartbeat(session.hello.boot,
+                                {.local_us = beat.local_us, .plant_us = beat.plant_us, .era = session.word.era});
+  }
+  if (!session.own_word) {
+    protocol::Heartbeat& word = session.own_word.emplace(session.word);
+    keep_own_word(word, session.hosted);
+    protocol::Beat().apply_to(word);
+    word.digest = 0;
+    const std::string bytes = encode(word);
+    word.digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), session.hello.boot);
+  }
+  beat.apply_to(*session.own_word);
+  listeners_.heartbeat(session.hello.boot, *session.own_word);
 }
 
 void Feed::keep(Session& session, protocol::Timings timings) const {
@@ -239,7 +270,7 @@ bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now)
 }
 
 bool Feed::is_foreign(const Session& session) const {
-  return session.cluster != 0 && cluster_ != 0 && session.cluster != cluster_;
+  return session.word.cluster != 0 && cluster_ != 0 && session.word.cluster != cluster_;
 }
 
 bool Feed::was_replaced(const Session& session, const ledger::Tables& tables) const {
@@ -487,6 +518,7 @@ void Feed::follow_plant(const ledger::Tables& tables, bool renews_all_tables) {
         renews_all_tables || hosted != session.hosted) {
       stop_feeding(session);
       session.hosted = std::move(hosted);
+      session.own_word.reset();
     }
     if (session.fed) {
       renew_slice(session);

@@ -9,6 +9,7 @@
 
 #include "base/clocks.h"
 #include "delivery/store.h"
+#include "feed/intake.h"
 #include "feed/outlet.h"
 #include "feed/returning_agents.h"
 #include "feed/testimony_relay.h"
@@ -24,7 +25,7 @@ namespace hollowmere::feed {
 class Feed {
  public:
   struct Listeners {
-    std::function<protocol::Ack(std::uint64_t boot, const protocol::Heartbeat&)> heartbeat;
+    std::function<void(std::uint64_t boot, const protocol::Heartbeat&)> heartbeat;
     std::function<void(std::uint64_t boot, const std::vector<NodeIndex>& named, protocol::Tallies)> tallies;
     // Whether its path may have failed, though the ledger does not say so yet.
     std::function<bool(const Grant&)> doubts;
@@ -35,13 +36,15 @@ class Feed {
     std::function<void(std::string node_and_address)> second_agent;
     std::function<void(const std::string& address, protocol::Misses)> misses = [](const auto&, const auto&) {};
     std::function<void(const protocol::Hello&)> before_heartbeat = [](const auto&) {};
+    std::function<void(const protocol::Relayed&)> relayed = [](const auto&) {};
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
 
   // A session begins with its first frame. One that makes no sense is closed. `key` is what its connection has proven.
   void on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key = 0);
-  void on_closed(SessionId id) { close(id); }
+  // The same for what an Intake has collected. Only there are heartbeats answered.
+  void on_arrival(const Arrival& arrival);
 
   void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
   void on_change(ledger::StatusChange change);
@@ -88,7 +91,8 @@ class Feed {
     std::optional<Place> place_for_slice;  // that has yet to be ordered
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
     protocol::TimingsPtr timings;
-    std::uint64_t cluster = 0;          // of its last heartbeat
+    protocol::Heartbeat word;                     // the last that it has sent in full
+    std::optional<protocol::Heartbeat> own_word;  // the part of that which it may say, once that has been worked out
     bool was_asked_for_misses = false;  // so its address is registered, and is not merely another's that it claims
 
     [[nodiscard]] bool is_registered(const ledger::Tables& tables) const;
@@ -106,7 +110,8 @@ class Feed {
 
   void greet(SessionId id, protocol::Hello hello, ledger::ShortKey key);
   void reject_if_old(const Session& session);
-  void hear(Session& session, protocol::Heartbeat heartbeat);
+  static void take_word(Session& session, protocol::Heartbeat heartbeat);
+  void hear(Session& session, const protocol::Beat& beat);
   void keep(Session& session, protocol::Timings timings) const;
   void answer(const Session& session, protocol::HostCheck check);
   void subscribe(Session& session, const protocol::Subscribe& subscription);

@@ -58,6 +58,7 @@ void Outlet::take(std::span<const Order> orders, HostTime now) {
                         [&](const order::Close& order) { close(order.session); },
                         [&](const WelcomePtr& welcome) { welcome->brief([&](const Briefing& one) { fill(one); }); },
                         [&](const order::SetContacts& order) { set_contacts(order); },
+                        [&](const protocol::StandingAnswer& answer) { renew(answer); },
                         [&](const PlantPtr& plant) {
                           contacts_ = {};
                           plant_ = plant;
@@ -95,6 +96,24 @@ void Outlet::close(SessionId id) {
   if (session->unsent) release(*session);
   out_.close.push_back(id);
   sessions_.erase(id);
+  unanswered_.erase(id);
+}
+
+void Outlet::answer(SessionId id, Micros local_us, HostTime now) {
+  const protocol::StandingAnswer::Question question{local_us, now, slew_us_};
+  if (!try_to_answer(id, question)) unanswered_[id] = question;
+}
+
+void Outlet::renew(const protocol::StandingAnswer& answer) {
+  answer_ = answer;
+  absl::erase_if(unanswered_, [&](const auto& one) { return try_to_answer(one.first, one.second); });
+}
+
+// An answer has nothing to do with the table, so it waits for no Briefing.
+bool Outlet::try_to_answer(SessionId id, const protocol::StandingAnswer::Question& question) {
+  if (!answer_.holds_for(question)) return false;
+  if (Session* session = find(id)) Encoder(outgoing(*session)).put(protocol::ToAgent(answer_.to(question)));
+  return true;
 }
 
 void Outlet::tell(const order::Tell& tell) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -15,6 +16,7 @@
 #include "feed/flood_gauge.h"
 #include "feed/welcome.h"
 #include "ledger/ledger.h"
+#include "protocol/standing_answer.h"
 
 namespace hollowmere::feed {
 
@@ -45,7 +47,7 @@ struct SetContacts {
 // A Place is filled by a later Briefing. The shell should take each Welcome out, and have another thread turn it into
 // those, in order. An outlet that gets one does that by itself.
 using Order = std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
-                           order::SetContacts, Place, WelcomePtr, BriefingPtr>;
+                           order::SetContacts, Place, WelcomePtr, BriefingPtr, protocol::StandingAnswer>;
 using Orders = std::vector<Order>;
 
 std::vector<WelcomePtr> take_welcomes(Orders& orders);
@@ -65,6 +67,13 @@ class Outlet {
       : serves_(std::move(serves)), least_hold_(least_hold) {}
 
   void take(std::span<const Order> orders, HostTime now);
+  // Answers a heartbeat of that time: at once, or else with the controller's next standing answer. So the agent has
+  // first had the news that the controller had when it gave that.
+  void answer(SessionId id, Micros local_us, HostTime now);
+  // The controller has no use for the exact moment of a heartbeat.
+  [[nodiscard]] bool lets_beats_wait(HostTime now) const { return !answer_.takes_votes && now < answer_.until; }
+  // What the SlewMeter reads that the last standing answer went by.
+  void set_slew(Micros slew_us) { slew_us_ = slew_us; }
   [[nodiscard]] Output take_output(HostTime now);
   // When news that is held back must leave.
   [[nodiscard]] HostTime next_due() const { return held_.empty() ? host_time(kNever) : held_.front().first; }
@@ -90,6 +99,9 @@ class Outlet {
   void detach(SessionId id);
   void close(SessionId id);
   void tell(const order::Tell& tell);
+  void renew(const protocol::StandingAnswer& answer);
+  // False if the standing answer has run out.
+  bool try_to_answer(SessionId id, const protocol::StandingAnswer::Question& question);
   void fill(const Briefing& briefing);
   void set_contacts(const order::SetContacts& order);
   // Gives the two ends of each segment each other's address.
@@ -111,6 +123,9 @@ class Outlet {
   std::vector<SessionId> unsent_;
   std::deque<std::pair<HostTime, SessionId>> held_;  // some may have been released since
   Revision revision_ = 0;                            // of the change that is being told
+  protocol::StandingAnswer answer_;
+  absl::btree_map<SessionId, protocol::StandingAnswer::Question> unanswered_;
+  Micros slew_us_ = 0;
   FloodGauge flood_;
   Contacts contacts_;
   Output out_;

@@ -135,23 +135,75 @@ void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
   }
 }
 
-void Evidence::hear_relayed(const protocol::RelayedReport& report, PlantTime now) {
+void Evidence::on_new_plant() {
+  for (Testimony& each : nodes_) each.source = {};
+}
+
+bool Evidence::hear(const Plant& plant, const protocol::RelayedReport& report, PlantTime now) {
   constexpr std::size_t kMostOfANode = 256;
-  if (report.witness >= nodes_.size() || !is_instant(report.at_us) || !is_instant(report.silent_for_us)) return;
+  if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
+  if (report.witness >= nodes_.size() || !is_instant(report.at_us) || !is_instant(report.silent_for_us)) return false;
   Testimony& last = nodes_[report.witness];
-  if (report.at_us <= last.sent_us || plant_time(report.at_us) > now + timers::kTick) return;
+  if (report.at_us <= last.sent_us || plant_time(report.at_us) > now + timers::kTick) return false;
   const auto is_alike = [&](const protocol::RelayedReport& old) {
     return old.link == report.link && old.way == report.way;
   };
-  // Each neighbour repeats it, and one copy is enough to check.
   const auto known = std::ranges::find_if(last.relayed, is_alike);
-  if (known != last.relayed.end() && known->at_us >= report.at_us) return;
+  if (known != last.relayed.end() && known->at_us >= report.at_us) return false;
   const protocol::RelayKey* key = relay_keys_.of(report.witness);
-  if (key == nullptr || report.proof != proof_of(report, *key)) return;
+  if (key == nullptr || report.proof != proof_of(report, *key)) return false;
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
     return is_alike(old) || now - plant_time(old.at_us) >= timers::kLease;
   });
-  if (last.relayed.size() < kMostOfANode) last.relayed.push_back(report);
+  if (last.relayed.size() == kMostOfANode) return false;
+  last.relayed.push_back(report);
+  return true;
+}
+
+// What one heartbeat says, by witness, and dated by this controller's clock.
+struct Evidence::Statement {
+  Statement(const Plant& plant, const protocol::Heartbeat& heartbeat, Micros sent)
+      : sent_us(sent), source{heartbeat.digest, *heartbeat.plant_us - sent}, programs(heartbeat.links.programs) {
+    const Duration wait = protocol::until_next_verdict(heartbeat.links, plant_time(*heartbeat.plant_us));
+    if (wait != Duration(kNever)) source.ripens_us = *heartbeat.plant_us + micros(wait);
+    for (LinkReport report : heartbeat.links.reports) {
+      if (!is_own_word(plant, report)) continue;
+      report.since_us -= source.ahead_us;
+      reports.push_back(report);
+    }
+    std::ranges::stable_sort(
+        reports, {}, [](const LinkReport& report) { return std::pair(std::uint32_t{report.witness}, report.way); });
+    std::ranges::stable_sort(programs, {}, &AttachedProgram::witness);
+  }
+
+  Micros sent_us;
+  Testimony::Source source;
+  std::vector<LinkReport> reports;
+  std::vector<AttachedProgram> programs;
+};
+
+bool Evidence::read(const Plant& plant, NodeIndex node, const Statement& statement) {
+  Testimony& last = nodes_[node];
+  const Micros sent_us = statement.sent_us;
+  const auto own = std::ranges::equal_range(statement.reports, node, {}, &LinkReport::witness);
+  Testimony word{.sent_us = sent_us,
+                 .reports = {own.begin(), own.end()},
+                 .programs = own_programs(plant, node, statement.programs)};
+  for (AttachedProgram& program : word.programs.all)
+    program.since_us = std::min(program.since_us - statement.source.ahead_us, sent_us);
+  const bool changed = !say_the_same(last, word);
+  for (const LinkReport& report : last.reports) {
+    const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
+    if (report.state != LinkState::silent) continue;
+    if (next == nullptr) ended_silences_.emplace_back(sent_us - report.since_us);
+    if (next == nullptr || next->state != LinkState::silent) last.regained_us = sent_us;
+  }
+  if (word.reports.empty() && !last.reports.empty()) reporters_.erase(node);
+  if (!word.reports.empty()) reporters_.insert(node);
+  last.reports = std::move(word.reports);
+  last.programs = std::move(word.programs);
+  last.source = statement.source;
+  return changed;
 }
 
 bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now) {
@@ -159,19 +211,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
   // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
   const Micros sent_us = std::min(*heartbeat.plant_us, micros(now));
   const Micros ahead_us = *heartbeat.plant_us - sent_us;
-  std::vector<LinkReport> reports;
-  for (LinkReport report : heartbeat.links.reports) {
-    if (!is_own_word(plant, report)) continue;
-    report.since_us -= ahead_us;
-    reports.push_back(report);
-  }
-  std::ranges::stable_sort(
-      reports, {}, [](const LinkReport& report) { return std::pair(std::uint32_t{report.witness}, report.way); });
-  std::vector<AttachedProgram> programs = heartbeat.links.programs;
-  std::ranges::stable_sort(programs, {}, &AttachedProgram::witness);
-
   if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
-  for (const protocol::RelayedReport& report : heartbeat.links.relayed) hear_relayed(report, now);
+  std::optional<Statement> statement;
   bool changed = false;
   for (const NodeIndex node : heartbeat.links.nodes) {
     if (node >= plant.nodes().size()) continue;
@@ -187,27 +228,11 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     newest_word_ = std::max(newest_word_, plant_time(sent_us));
     if (last.boot != boot && last.has_lease(now))
       last.restarted_us = std::min(sent_us, micros(last.sent() + timers::kHeartbeatEvery));
-    // Nearly always there is nothing to say, and a site has 300,000 such words a second.
-    if (!reports.empty() || !programs.empty() || !last.reports.empty() || !last.programs.all.empty()) {
-      const auto own = std::ranges::equal_range(reports, node, {}, &LinkReport::witness);
-      Testimony word{
-          .sent_us = sent_us, .reports = {own.begin(), own.end()}, .programs = own_programs(plant, node, programs)};
-      for (AttachedProgram& program : word.programs.all)
-        program.since_us = std::min(program.since_us - ahead_us, sent_us);
-      changed |= !say_the_same(last, word);
-      word.regained_us = last.regained_us;
-      for (const LinkReport& report : last.reports) {
-        const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
-        if (report.state != LinkState::silent) continue;
-        if (next == nullptr) ended_silences_.emplace_back(sent_us - report.since_us);
-        if (next == nullptr || next->state != LinkState::silent) word.regained_us = sent_us;
-      }
-      if (word.reports.empty()) reporters_.erase(node);
-      if (!word.reports.empty()) reporters_.insert(node);
-      word.has_called = last.has_called;
-      word.restarted_us = last.restarted_us;
-      last = std::move(word);
-    }
+    // Nearly always there is nothing new, and a site has 300,000 such words a second.
+    const bool is_repeat = heartbeat.digest != 0 && heartbeat.digest == last.source.digest &&
+                           *heartbeat.plant_us < last.source.ripens_us &&
+                           std::abs(ahead_us - last.source.ahead_us) < kMillisecond;
+    if (!is_repeat) changed |= read(plant, node, statement ? *statement : statement.emplace(plant, heartbeat, sent_us));
     last.node = node;
     last.read_at = now;
     last.relayed.clear();

@@ -32,6 +32,14 @@ struct Testimony {
       -kNever;                   // its agent's last process had ended by then, if this one came within that one's lease
   Micros regained_us = -kNever;  // when it last stopped reporting a silence
 
+  // The heartbeat that `reports` and `programs` were read from. They need not be read again from one that repeats it.
+  struct Source {
+    std::uint64_t digest = 0;
+    Micros ahead_us = 0;        // of its agent's clock
+    Micros ripens_us = kNever;  // by that clock: a silence or an absence is then old enough for its next verdict
+  };
+  Source source;
+
   [[nodiscard]] bool exists() const { return sent_us != -kNever; }
   [[nodiscard]] PlantTime sent() const { return plant_time(sent_us); }
   [[nodiscard]] bool is_heard(PlantTime now) const { return now - sent() < timers::kOverdueAfter; }
@@ -66,6 +74,11 @@ class Evidence {
 
   // Returns whether a link's or a program's verdict may have changed. What does not fit the plant is left out.
   bool hear(const Plant& plant, std::uint64_t boot, const protocol::Heartbeat& heartbeat, PlantTime now);
+
+  // Returns whether it is new, and proven.
+  bool hear(const Plant& plant, const protocol::RelayedReport& report, PlantTime now);
+  // What has been left out of the latest heartbeats may fit the new one.
+  void on_new_plant();
 
   // Call it for a heartbeat that came on the agent's own connection, after `hear`.
   void note_call(const protocol::Heartbeat& heartbeat, PlantTime now);
@@ -113,7 +126,10 @@ class Evidence {
   [[nodiscard]] std::optional<PlantTime> absent_at(NodeIndex node) const;
 
  private:
-  void hear_relayed(const protocol::RelayedReport& report, PlantTime now);
+  struct Statement;
+
+  // Returns whether a verdict may have changed.
+  bool read(const Plant& plant, NodeIndex node, const Statement& statement);
   bool are_most_absent(PlantTime now);
   void note_return(const Testimony& last, PlantTime now);
 

@@ -32,8 +32,29 @@ struct Pong {
        reached_us = 40);
 };
 
-// The heartbeats of the sender's subscribers. One message for many costs far less than a packet from each agent.
-struct Relay {
+// Which agents the sender has heard since its last such message. An agent tells its news to all controllers itself, so
+// the receiver has nearly always had the word that an item repeats.
+struct Heard {
+  struct Item {
+    NodeIndex node = 0;        // the first of its agent's
+    std::uint64_t digest = 0;  // these three are the Heartbeat's
+    Micros local_us = 0;
+    Micros plant_us = 0;
+    PACKED_FIELDS;
+  };
+  std::vector<Item> items;
+  std::vector<protocol::RelayedReport> relayed;  // those that were new to the sender, and proven
+  TAGS(items = 1, relayed = 2);
+};
+
+// The sender has not had the words that such items repeat.
+struct AskWords {
+  std::vector<NodeIndex> nodes;
+  TAGS(nodes = 1);
+};
+
+// The answer: the latest heartbeats of those agents.
+struct Words {
   struct Item {
     std::uint64_t boot = 0;
     protocol::Heartbeat heartbeat;
@@ -43,6 +64,6 @@ struct Relay {
   TAGS(items = 1);
 };
 
-using PeerMessage = std::variant<Ping, Pong, Relay>;
+using PeerMessage = std::variant<Ping, Pong, Words, Heard, AskWords>;
 
 }  // namespace hollowmere::health

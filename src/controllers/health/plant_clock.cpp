@@ -22,8 +22,6 @@ constexpr Duration kToNextVoter = timers::kLease + timers::kOverdueAfter;
 constexpr Duration kToCall = timers::kConnectionTimeout + 2 * timers::kRedialAfter;
 // A leader has several heartbeats from each agent by then.
 constexpr Duration kToSettle = 4 * timers::kDirectEvery;
-// A controller runs ten times as often. On a busy host shorter pauses are too common to ask the others about each.
-constexpr Duration kLeastJump = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -143,7 +141,7 @@ void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
 }
 
 void PlantClock::take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now, std::uint64_t era) {
-  if (is_sure() && !settles_at_) return votes_.clear();
+  if (!takes_votes()) return votes_.clear();
   if (!closes_at_) closes_at_ = now + timers::kLease;
   const auto [entry, is_new] = votes_.try_emplace(boot);
   if (is_new) last_voter_at_ = now;

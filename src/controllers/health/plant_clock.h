@@ -38,6 +38,9 @@ struct Reckoning {
 // the clock is in doubt until another controller's has been compared with it.
 class PlantClock {
  public:
+  // A controller runs more often than this. On a busy host shorter pauses are too common to ask the others about each.
+  static constexpr Duration kLeastJump = std::chrono::milliseconds(100);
+
   [[nodiscard]] std::optional<PlantTime> read(HostTime now) const;
   // The answer to a question that was asked at that time of the asker's.
   [[nodiscard]] protocol::Clock answer(std::optional<Micros> asked_us, HostTime now) const;
@@ -57,6 +60,7 @@ class PlantClock {
 
   // What the host's SlewMeter reads (base/slew.h). Plant time does not follow that.
   void set_slew(Micros slew_us);
+  [[nodiscard]] Micros slew_us() const { return slew_us_; }
 
   // Call it whenever the controller runs, if there are others. True if a doubt has just begun.
   bool watch(HostTime now);
@@ -70,6 +74,7 @@ class PlantClock {
   // Never behind the log. A log that has no time yet is a new cluster's.
   void lead(PlantTime logged, HostTime now, const Reckoning& wall = {});
 
+  [[nodiscard]] bool takes_votes() const { return !is_sure() || settles_at_; }
   // From an agent, which may have no clock yet.
   void take_vote(std::uint64_t boot, std::optional<PlantTime> vote, HostTime now, std::uint64_t era = 0);
   // What an earlier process of that agent has saved (protocol::TimeMark).

@@ -42,7 +42,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
                  core_.on_peer(from, std::move(*envelope), time_for_core());
              }),
       sessions_(threads.agents, threads.handshakes, cuts_, thread_.loop(),
-                [this](const Sessions::Arrival& arrival) { hear(arrival); }),
+                [this](const Sessions::Arrival& arrival) { core_.on_agent(arrival, time_for_core()); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
              .boot = net::random_number(),
@@ -243,7 +243,7 @@ void ControllerHost::deliver(controller::Outbox& outbox) {
     waiter.mapped()(std::move(reply));
   }
   if (news) wake_watchers_();
-  sessions_.send(std::move(outbox.to_agents));
+  sessions_.send(std::move(outbox.to_agents), slew_);
 }
 
 // A view keeps old statuses alive, so a second one waits for a slow disk only if it has other tokens.
@@ -267,14 +267,6 @@ void ControllerHost::take_snapshot(controller::Outbox::Compact compact) {
   });
   saving_ = state;
   replica_.compact(index, std::move(state));
-}
-
-void ControllerHost::hear(const Sessions::Arrival& arrival) {
-  if (arrival.frame) {
-    core_.on_agent(arrival.session, *arrival.frame, time_for_core(), arrival.key);
-  } else {
-    core_.on_agent_closed(arrival.session, monotonic_now());
-  }
 }
 
 }  // namespace hollowmere::server

@@ -64,7 +64,6 @@ class ControllerHost final : public Service {
   void decide(controller::Outbox::Decide work);
   void give_chores(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
-  void hear(const Sessions::Arrival& arrival);
   void recall_former_access(std::uint64_t cluster);
 
   const std::filesystem::path directory_;

@@ -8,15 +8,11 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "protocol/agent_input.h"
 
 namespace hollowmere::server {
 namespace {
 
 using controller::SessionId;
-
-// Of frames that the controller has yet to read, for each thread.
-constexpr std::size_t kMostUnreadBytes = 128 << 20;
 
 // Each thread that has agents goes through every change of the ledger, so a small plant uses only two.
 constexpr std::size_t kLeastThreads = 2;
@@ -24,14 +20,11 @@ constexpr std::size_t kAgentsForAnotherThread = 1'000;
 
 constexpr std::size_t kBriefingsAtOnce = 64;
 
-// Why an agent may not send this frame, or nothing. It goes through the whole frame, and throws as that does.
-std::optional<std::string> trespass(const net::Identity& agent, protocol::AgentFrame& frame) {
-  while (frame.next()) {
-    if (!frame.is_hello() || agent.every_node) continue;
-    const auto hello = std::get<protocol::Hello>(frame.message());
-    for (const std::string& node : hello.nodes) {
-      if (!agent.speaks_for(node)) return fmt::format("this agent's certificate does not name the node {:?}", node);
-    }
+// Why an agent may not greet like this, or nothing.
+std::optional<std::string> trespass(const net::Identity& agent, const protocol::Hello& hello) {
+  if (agent.every_node) return std::nullopt;
+  for (const std::string& node : hello.nodes) {
+    if (!agent.speaks_for(node)) return fmt::format("this agent's certificate does not name the node {:?}", node);
   }
   return std::nullopt;
 }
@@ -86,20 +79,22 @@ class Sessions::Shard {
   net::Handlers adopt(SessionId session, const net::ConnectionPtr& connection) {
     connections_[session] = connection;
     by_key_->add(connection->identity(), session);
-    backlogs_[session] = std::make_shared<Backlog>();
+    intake_.open(session, ledger::short_key(connection->identity().key_sha256));
     return {.on_frame = [this, session](std::string_view frame) { hear(session, frame); },
             .on_close = [this, session, seat = seats](const std::string&) { end(session); }};
   }
 
-  void take(const feed::Orders& orders) { outlet_.take(orders, host_time(monotonic_now())); }
+  void take(const feed::Orders& orders, const std::optional<SlewMeter>& slew) {
+    slew_ = slew.value_or(slew_);
+    outlet_.take(orders, host_time(monotonic_now()));
+  }
 
   Micros round() {
     send(outlet_.take_output(host_time(monotonic_now())));
     if (!cuts_.agents()) {
       for (const SessionId session : std::exchange(broken_, {})) end(session);
     }
-    if (!arrivals_.empty()) pass_on_arrivals();
-    return micros(outlet_.next_due());
+    return micros(std::min(pass_on_arrivals(host_time(monotonic_now())), outlet_.next_due()));
   }
 
   [[nodiscard]] std::size_t connections() const { return seats.use_count() - 1; }
@@ -110,29 +105,21 @@ class Sessions::Shard {
   std::atomic<bool> has_been_used = false;
 
  private:
-  // What one session has sent, and the controller has yet to read.
-  struct Backlog {
-    std::atomic<std::size_t> frame_bytes = 0;
-    std::atomic<std::size_t> decoded_bytes = 0;
-    std::atomic<std::size_t> paced = 0;
-  };
-  struct Unread {
-    Arrival arrival;
-    protocol::InputLoad load;
-    std::shared_ptr<Backlog> backlog;
-  };
+  enum class Batch : std::uint8_t { none, on_its_way, holds_up_the_next };
 
-  void pass_on_arrivals() {
-    consumer_.post([this, arrivals = std::exchange(arrivals_, {})] {
-      for (const auto& [arrival, load, backlog] : arrivals) {
-        on_arrival_(arrival);
-        if (!arrival.frame) continue;
-        unread_bytes_ -= arrival.frame->size();
-        backlog->frame_bytes -= arrival.frame->size();
-        backlog->decoded_bytes -= load.bytes;
-        backlog->paced -= load.paced;
-      }
+  // Returns when to come back, unless the consumer wakes this thread first.
+  HostTime pass_on_arrivals(HostTime now) {
+    if (batch_ == Batch::none) intake_.note_read();
+    if (now < intake_.next_due()) return intake_.next_due();
+    Batch expected = Batch::on_its_way;
+    if (batch_.compare_exchange_strong(expected, Batch::holds_up_the_next) || expected != Batch::none)
+      return host_time(kNever);
+    batch_ = Batch::on_its_way;
+    consumer_.post([this, arrivals = intake_.collect()] {
+      for (const Arrival& arrival : arrivals) on_arrival_(arrival);
+      if (batch_.exchange(Batch::none) == Batch::holds_up_the_next) thread.post([] {});
     });
+    return host_time(kNever);
   }
 
   void send(const feed::Outlet::Output& output) {
@@ -146,23 +133,16 @@ class Sessions::Shard {
   void hear(SessionId session, std::string_view bytes) try {
     if (!passes(session)) return;
     net::Connection& connection = *connections_.at(session);
-    protocol::AgentFrame frame(bytes);
-    if (const auto why = trespass(connection.identity(), frame)) {
+    const auto admits = [&](const protocol::Hello& hello) {
+      const std::optional<std::string> why = trespass(connection.identity(), hello);
+      if (!why) return true;
       log(Level::warning, "agent_rejected", {{"cause", *why}});
       connection.send(encode(protocol::ToAgent(protocol::Rejected{*why})));
-      return end(session);
-    }
-    const std::shared_ptr<Backlog> backlog = backlogs_.at(session);
-    // Only those that have more than their share waiting pay for a flood.
-    const bool floods = unread_bytes_ > kMostUnreadBytes &&
-                        (backlog->frame_bytes + bytes.size()) * connections_.size() >= kMostUnreadBytes;
-    if (floods || protocol::InputLoad{backlog->decoded_bytes, backlog->paced}.is_excessive()) return end(session);
-    unread_bytes_ += bytes.size();
-    backlog->frame_bytes += bytes.size();
-    backlog->decoded_bytes += frame.load().bytes;
-    backlog->paced += frame.load().paced;
-    arrivals_.push_back(
-        {{session, std::string(bytes), ledger::short_key(connection.identity().key_sha256)}, frame.load(), backlog});
+      return false;
+    };
+    if (batch_ == Batch::none) intake_.note_read();
+    outlet_.set_slew(slew_.read());
+    if (!intake_.take(session, bytes, admits, outlet_, host_time(monotonic_now()))) end(session);
   } catch (const DecodeError& error) {
     // It is not told Rejected, since it would then exit, and stop its chains over one report.
     log(Level::warning, "agent_rejected", {{"cause", fmt::format("a message is malformed: {}", error.what())}});
@@ -173,8 +153,7 @@ class Sessions::Shard {
     if (!connections_.contains(session) || !passes(session)) return;
     by_key_->remove(connections_.at(session)->identity(), session);
     connections_.extract(session).mapped()->finish();
-    backlogs_.erase(session);
-    arrivals_.push_back({{session, std::nullopt}});
+    intake_.close(session);
   }
 
   // During a cut nothing passes, not even a close. A session that missed something cannot go on after it.
@@ -190,9 +169,9 @@ class Sessions::Shard {
   std::shared_ptr<SessionsByKey> by_key_;
   absl::flat_hash_map<SessionId, net::ConnectionPtr> connections_;
   absl::flat_hash_set<SessionId> broken_;
-  absl::flat_hash_map<SessionId, std::shared_ptr<Backlog>> backlogs_;
-  std::vector<Unread> arrivals_;
-  std::atomic<std::size_t> unread_bytes_ = 0;
+  feed::Intake intake_;
+  std::atomic<Batch> batch_ = Batch::none;  // the consumer's thread shares only this
+  SlewMeter slew_;
 };
 
 Sessions::Sessions(std::size_t threads, std::size_t handshake_threads, const Cuts& cuts, net::Loop& consumer,
@@ -241,23 +220,26 @@ void Sessions::make(const feed::Welcome& welcome) {
   post(std::move(briefings));
 }
 
-void Sessions::send(feed::Orders orders) {
+void Sessions::send(feed::Orders orders, const SlewMeter& slew) {
   std::vector<feed::WelcomePtr> welcomes = feed::take_welcomes(orders);
-  post(std::move(orders));  // first, since they keep the places for the briefings
+  post(std::move(orders), slew);  // first, since they keep the places for the briefings
   for (feed::WelcomePtr& welcome : welcomes) tables_.post([this, welcome = std::move(welcome)] { make(*welcome); });
 }
 
-void Sessions::post(feed::Orders orders) {
+void Sessions::post(feed::Orders orders, const std::optional<SlewMeter>& slew) {
   if (orders.empty()) return;
   const auto shared = std::make_shared<const feed::Orders>(std::move(orders));
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = *shards_[index];
     const auto concerns_it = [&](const feed::Order& order) {
-      if (std::holds_alternative<ledger::StatusChange>(order)) return shard.has_been_used.load();
+      if (std::holds_alternative<ledger::StatusChange>(order) ||
+          std::holds_alternative<protocol::StandingAnswer>(order))
+        return shard.has_been_used.load();
       const std::optional<SessionId> session = only_session_of(order);
       return !session || *session % shards_.size() == index;
     };
-    if (std::ranges::any_of(*shared, concerns_it)) shard.thread.post([&shard, shared] { shard.take(*shared); });
+    if (std::ranges::any_of(*shared, concerns_it))
+      shard.thread.post([&shard, shared, slew] { shard.take(*shared, slew); });
   }
 }
 

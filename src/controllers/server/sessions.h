@@ -3,10 +3,11 @@
 #include <atomic>
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
+#include "base/slew.h"
 #include "controller/outbox.h"
+#include "feed/intake.h"
 #include "net/connection.h"
 #include "net/handshakes.h"
 #include "server/cuts.h"
@@ -14,14 +15,11 @@
 
 namespace hollowmere::server {
 
-// The agents' connections, spread over a few threads. Traffic crosses between threads in batches.
+// The agents' connections, spread over a few threads. Those answer the heartbeats. Traffic crosses between
+// threads in batches, and each thread has at most one on its way to the consumer.
 class Sessions {
  public:
-  struct Arrival {
-    controller::SessionId session = 0;
-    std::optional<std::string> frame;  // nothing once it has closed, which is the last that is heard of it
-    ledger::ShortKey key = 0;          // of its certificate
-  };
+  using Arrival = feed::Arrival;
   // Called on `consumer`.
   using OnArrival = std::function<void(const Arrival&)>;
 
@@ -34,13 +32,14 @@ class Sessions {
 
   // These are safe from any thread.
   [[nodiscard]] net::Route route();
-  void send(feed::Orders orders);
+  // `slew` is the meter that a standing answer among them has gone by.
+  void send(feed::Orders orders, const SlewMeter& slew = {});
   void cuts_changed();
 
  private:
   class Shard;
 
-  void post(feed::Orders orders);
+  void post(feed::Orders orders, const std::optional<SlewMeter>& slew = std::nullopt);
   void make(const feed::Welcome& welcome);
 
   std::vector<std::unique_ptr<Shard>> shards_;
