@@ -84,6 +84,25 @@ TEST_F(RepairTest, N2263ItTakesADegradedLinkRatherThanBeRevokedAndLeavesItWhenIt
   EXPECT_EQ(ledger.find("c")->degraded, std::nullopt);
 }
 
+TEST_F(RepairTest, ChainsLeaveDegradedLinksOnlyAsFastAsTheBudgetAllows) {
+  for (const auto& [edge, id] : {std::pair(kEdgeA, "a"), {kEdgeB, "b"}}) {
+    ASSERT_FALSE(put_on(edge, id, 5, 1'000).again);
+    start(id);
+  }
+  Leader thrifty(ledger, 2, {.escapes_at_once = 0});
+  const auto degrade = [&](NodeIndex edge) {
+    thrifty.apply({SetHealth{{{link_part(link_to(edge)), Condition::degraded}}}});
+    thrifty.mend();
+  };
+  degrade(kEdgeA);
+  EXPECT_EQ(grants("a").size(), 2);
+  degrade(kEdgeB);
+  EXPECT_EQ(grants("b").size(), 1);
+  // Each takes 10 ms, and a move is paid for after 20.
+  thrifty.mend();
+  EXPECT_EQ(grants("b").size(), 2);
+}
+
 TEST_F(RepairTest, ASoundLinkComesBeforeADegradedOneAtTheFinalVerdictToo) {
   run_on(kEdgeA, "c", 5);
   judge(kEdgeB, Condition::degraded);

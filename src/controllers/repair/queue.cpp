@@ -39,6 +39,9 @@ constexpr int kMostRepeats = 3;
 // A chain's first failed check may be another chain's fault. It has the second in a round of its own.
 constexpr int kChecksToBlame = 2;
 
+// A noisy network degrades one link after another, and chains would keep moving among them as fast as the log goes.
+constexpr Duration kForEachEscape = std::chrono::milliseconds(20);
+
 // After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
 constexpr Duration kRestInVain = 2 * timers::kGatherFor;
 
@@ -272,6 +275,21 @@ void Queue::rest(const std::string& id, HostTime until) {
   doubts_end_ = std::min(doubts_end_, until);
 }
 
+// Those on a failing program get no results at all, so they do not wait.
+void Queue::rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now) {
+  const HostTime allowed_at = escapes_paid_at_ - kForEachEscape * static_cast<std::int64_t>(sizes_.escapes_at_once);
+  if (!time_passes_ || now >= allowed_at) return;
+  for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == Class::escape;) {
+    const std::string& id = std::get<std::string>(*next);
+    if (ledger.find(id)->degraded) {
+      rest(id, allowed_at);
+      next = due_.erase(next);
+    } else {
+      ++next;
+    }
+  }
+}
+
 void Queue::wake_doubtful() {
   doubts_end_ = host_time(kNever);
   for (const std::string& id : std::exchange(doubtful_, {})) {
@@ -437,6 +455,7 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
     if (now >= doubts_end_) wake_doubtful();
     if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
     plant_version_ = ledger.tables().plant_version;
+    rest_escapes_beyond_budget(ledger, now);
     wake_parked(ledger.tables(), now);
   }
   weigh_failure();
@@ -558,6 +577,8 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
                              (was_held && task.need.has_last_resort());
     is_as_planned &= is_carried_out(task, chain.get());
     const bool has_moved = task.result == Result::placed && chain != task.chain;
+    if (has_moved && task.need.kind == Need::escape)
+      escapes_paid_at_ = std::max(escapes_paid_at_, now) + kForEachEscape;
     if (has_moved) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !started.parts_changed) {

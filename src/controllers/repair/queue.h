@@ -119,6 +119,7 @@ class Queue {
   void put_back(const ledger::Ledger& ledger, const std::string& id);
   void rest(const std::string& id, HostTime until);
   void rest_if_circling(const Task& task, HostTime now);
+  void rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now);
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool may_begin_round() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
@@ -145,6 +146,7 @@ class Queue {
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
   HostTime doubts_end_ = host_time(kNever);
   HostTime untried_until_ = kLongAgo;         // when the round under way would no longer keep room for untried chains
+  HostTime escapes_paid_at_ = kLongAgo;       // when the budget for leaving degraded links is whole again
   absl::flat_hash_set<std::string> flagged_;  // every chain with a flagged repair, and some that had one
   // The repairs that have not ended the need of a chain that works, since a part last changed.
   absl::flat_hash_map<std::string, std::vector<job_pool::Grants>> given_;

@@ -14,6 +14,8 @@ struct Sizes {
   // With more than this it is *huge*, until every chain has had its turn. There is then no time to search for a
   // chain twice, so a search in vain is final even if a little room has opened beside it.
   std::size_t huge_above = 512;
+  // So many chains leave degraded links at once, which is enough for a trunk. Further ones get 50 moves a second.
+  std::size_t escapes_at_once = 1'000;
 };
 
 }  // namespace hollowmere::repair
