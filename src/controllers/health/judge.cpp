@@ -24,6 +24,12 @@ struct Neighbour {
   bool is_missed = false;    // the last heartbeat of the first node reported their link as silent
 };
 
+// What passes one passive switch.
+struct Crossings {
+  bool has_keep_alives = false;            // between two agents that are alive
+  std::vector<const KnownWay*> stretches;  // complete only without those
+};
+
 // An agent needs as long to trust a device, and a busy host misses no answers for so long.
 constexpr Duration kUnwatchedAfter = std::chrono::seconds(2);
 
@@ -452,14 +458,30 @@ class Evaluation {
   // The controllers are no island for a node if they hear that packets cross its passive switch. One agent's word on
   // its keep-alives is not enough, since its own cable or clock may be all that is wrong, or was until a moment ago.
   [[nodiscard]] bool is_on_a_switch_that_works(NodeIndex node) const {
-    const auto works = [&](const KnownWay* way) {
-      if (way->is_stretch) return is_of_the_last_host(*way, evidence_.of(node).sent());
-      return is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes();
+    const auto works = [&](const Plant::Port& port) {
+      if (!plant_.is_passive(port.to)) return false;
+      const Crossings& ways = crossings_of(port.to);
+      return ways.has_keep_alives || std::ranges::any_of(ways.stretches, [&](const KnownWay* stretch) {
+               return is_of_the_last_host(*stretch, evidence_.of(node).sent());
+             });
     };
-    return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), [&](const Plant::Port& port) {
-             return plant_.is_passive(port.to) &&
-                    std::ranges::any_of(passive_->words.ways().on(node_part(port.to)), works);
-           });
+    return passive_ != nullptr && std::ranges::any_of(plant_.ports(node), works);
+  }
+
+  // All agents on a switch ask this, so it is worked out once.
+  [[nodiscard]] const Crossings& crossings_of(NodeIndex passive_switch) const {
+    const auto [entry, is_new] = crossings_.try_emplace(passive_switch);
+    Crossings& found = entry->second;
+    if (!is_new) return found;
+    for (const KnownWay* way : passive_->words.ways().on(node_part(passive_switch))) {
+      if (way->is_stretch) {
+        found.stretches.push_back(way);
+      } else if (is_alive(way->ends[0]) && is_alive(way->ends[1]) && passive_->words.of(*way).passes()) {
+        found.has_keep_alives = true;
+        break;
+      }
+    }
+    return found;
   }
 
   // Nobody has been heard through its controller since, so that may be what has fallen silent.
@@ -597,7 +619,14 @@ class Evaluation {
            });
   }
 
+  // Each device that it hosts asks this too, so it is worked out once.
   [[nodiscard]] Verdict judge_silent_node(NodeIndex node) const {
+    const auto [entry, is_new] = silent_nodes_.try_emplace(node);
+    if (is_new) entry->second = weigh_silence_of(node);
+    return entry->second;
+  }
+
+  [[nodiscard]] Verdict weigh_silence_of(NodeIndex node) const {
     const Verdict was = present(node_part(node));
     const Testimony& last = evidence_.of(node);
     // A controller that has restarted goes on from the date of a silence that the ledger has.
@@ -651,6 +680,8 @@ class Evaluation {
   std::ptrdiff_t plant_size_ = 0;                                 // in switches and edge nodes
   std::vector<PlantTime> last_words_;                             // of those that are not heard, ascending
   absl::flat_hash_map<std::uint32_t, PlantTime> newest_through_;  // by controller
+  mutable absl::flat_hash_map<NodeIndex, Verdict> silent_nodes_;
+  mutable absl::flat_hash_map<NodeIndex, Crossings> crossings_;
 };
 
 }  // namespace
