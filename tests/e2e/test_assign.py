@@ -55,6 +55,18 @@ class Assign(harness.TestCase):
         self.assertEqual([len({node(plant, host)["zone"] for host in pair}) for pair in hosts], [2] * 6)
         self.assertEqual([host[:3] for host in node(plant, "sensor")["host"]], ["cpu", "cpu"])
 
+    def test_the_cameras_of_one_cell_get_hosts_in_one_rack_so_that_their_bursts_do_not_meet(self):
+        switch = {"kind": "switch", "passive": True, "buffer_bytes": 1_000_000, "port_buffer_bytes": 30_000}
+        cables = [(f"{kind}{n}", "core") for kind in ("cell", "rack") for n in range(3)] + [("plc", "core")]
+        cables += [(f"gpu{n}", f"rack{n % 3}") for n in range(6)] + [(f"cam{n}", f"cell{n // 6}") for n in range(18)]
+        kinds = {"cell": switch, "rack": switch, "gpu": {"kind": "edge", "lanes": 4, "labels": ["gpu"]}}
+        plant = {"cycle_us": 20_000, "slot_us": 125,
+                 "links": [{"id": a, "a": a, "b": b, "mbps": 1000} for a, b in cables],
+                 "nodes": [{"id": "core", **switch}]
+                 + [{"id": a, **kinds.get(a.rstrip("0123456789"), {"kind": "device"})} for a, _ in cables]}
+        plant = self.assign(plant, "--hosts", 1, chains=[chain(f"cam{n}", 150_000, "gpu") for n in range(18)])
+        self.assertEqual(len({(n // 6, int(node(plant, f"cam{n}")["host"][0][3:]) % 3) for n in range(18)}), 3)
+
     def test_only_a_device_whose_messages_are_all_below_a_frame_is_small(self):
         plant = self.assign(two_ways(), "--hosts", 1)
         self.assertEqual([one["id"] for one in plant["nodes"] if one.get("class") == "small"], ["sensor", "plc"])

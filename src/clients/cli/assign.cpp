@@ -41,7 +41,7 @@ void print_for_a_person(const commissioning::Assignment& made, const boost::json
                         const std::string& out) {
   say("{}: gave hosts to {}, a tree to {} and a class to {}, of which {} small.", out,
       counted(made.given_hosts, "device"), made.given_trees, made.given_classes, made.given_small);
-  if (made.fullest_trunk_before > 0) {
+  if (made.given_trees > 0 && made.fullest_trunk_before > 0) {
     say("These chains will book about {:.0f}% of the fullest trunk, and would book {:.0f}% without those trees. "
         "`schedule` says what fits.",
         100 * made.fullest_trunk_after, 100 * made.fullest_trunk_before);

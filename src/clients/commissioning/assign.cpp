@@ -2,88 +2,38 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <numeric>
 #include <ranges>
 
 #include "analysis/proof.h"
-#include "model/graph.h"
+#include "commissioning/demand.h"
+#include "commissioning/port_loads.h"
 #include "model/passive.h"
 #include "model/routed_way.h"
-#include "model/state.h"
 #include "model/tree_choice.h"
 
 namespace hollowmere::commissioning {
 namespace {
 
-// To a host, waking up for a message is about as much work as so many bytes are.
-constexpr double kBytesForAMessage = 30'000;
-// Costs are counted in links. A host or a link that is full costs as much as so many further links.
+// Costs are counted in links. A host that is full costs as much as so many further ones.
 constexpr double kFullHostCost = 4;
-constexpr double kFullLinkCost = 8;
-// A chain with this deadline or a shorter one would cross a further link to have both of its ends on one host.
-constexpr double kTightDeadlineUs = 8'000;
+// A host that cannot run the device's stage costs more than any way does.
+constexpr double kUnfitHostCost = 1e6;
+// Small messages take little of a port, and gain more from a short way than from an empty one.
+constexpr double kCrowdingForSmall = 0.25;
 // A device's last host stands by for the others, but the planner may use it too.
 constexpr double kSpareHostShare = 0.3;
-
-// What the chains ask of one device.
-struct Demand {
-  double sent_mbps = 0;  // the rates that its stretches are likely to book
-  double received_mbps = 0;
-  double work_mbps = 0;              // for its host, with kBytesForAMessage
-  double lanes = 0;                  // of the stages that take its frames
-  std::vector<const Stage*> stages;  // those stages, or for a sink the last one of its tightest chain
-  Micros tightest_us = kNever;
-  std::vector<std::pair<NodeIndex, double>> partners;  // the other ends of its chains, and the gain of a common host
-  std::vector<const Stage*> kept;             // the stages whose state it keeps, which are safe only off its host
-  std::optional<std::int32_t> largest_bytes;  // of its messages, either way
-};
-
-// A frame may take about two thirds of the time that the stages leave, and at most its period.
-double likely_mbps(const Spec& spec, double bytes) {
-  double left_us = spec.deadline_us;
-  if (!spec.stages.empty()) left_us -= std::ranges::max(spec.stages, {}, &Stage::wcet_us).wcet_us;
-  return 8 * bytes / std::clamp(left_us * 2 / 3, 1.0, static_cast<double>(spec.period_us));
-}
-
-std::vector<Demand> demands_of(const Plant& plant, std::span<const SpecPtr> chains) {
-  std::vector<Demand> demands(plant.nodes().size());
-  for (const SpecPtr& chain : chains) {
-    const Spec& spec = *chain;
-    for (const Source& source : sources_of(spec)) {
-      Demand& demand = demands[source.node];
-      demand.sent_mbps += likely_mbps(spec, source.bytes);
-      demand.work_mbps += likely_mbps(spec, source.bytes) + 8 * kBytesForAMessage / spec.period_us;
-      demand.largest_bytes = std::max(demand.largest_bytes.value_or(0), source.bytes);
-    }
-    for (std::size_t index = 0; index < spec.stages.size(); ++index) {
-      const Stage& stage = spec.stages[index];
-      if (stage.state_bytes > 0) demands[keeper_of(spec, index).node].kept.push_back(&stage);
-      for (const Message input : frame_inputs_of(spec, index)) {
-        if (!is_from_source(input)) continue;
-        demands[source_of(input)].lanes += static_cast<double>(stage.wcet_us) / spec.period_us;
-        demands[source_of(input)].stages.push_back(&stage);
-      }
-    }
-    const double gain = std::pow(std::min(kTightDeadlineUs / spec.deadline_us, 1.0), 2);
-    for (const Sink& sink : sinks_of(spec)) {
-      Demand& demand = demands[sink.node];
-      demand.received_mbps += likely_mbps(spec, bytes_of(spec, sink.from));
-      demand.work_mbps += 8 * (bytes_of(spec, sink.from) + kBytesForAMessage) / spec.period_us;
-      demand.largest_bytes = std::max(demand.largest_bytes.value_or(0), bytes_of(spec, sink.from));
-      if (demand.lanes == 0 && !spec.stages.empty() && sink.deadline_us < demand.tightest_us) {
-        demand.stages = {&spec.stages.back()};
-        demand.tightest_us = sink.deadline_us;
-      }
-      demand.partners.emplace_back(spec.source, gain);
-      demands[spec.source].partners.emplace_back(sink.node, gain);
-    }
-  }
-  return demands;
-}
+// What the queues before a port typically add to a sender's window.
+constexpr double kUsualLagUs = 150;
+// The servers whose ways are compared for one device: the cheapest ones, and the cheapest in other zones.
+constexpr std::size_t kNearCandidates = 24;
+constexpr std::size_t kFarCandidates = 8;
+// The first pass places the first devices in an empty plant. Each further one places every device beside all others.
+constexpr int kPasses = 4;
 
 // How much of a device's traffic each of its hosts is expected to get.
 double share_of_host(std::size_t place, std::size_t hosts) {
@@ -91,251 +41,307 @@ double share_of_host(std::size_t place, std::size_t hosts) {
   return (place + 1 == hosts ? kSpareHostShare : 1) / (static_cast<double>(hosts - 1) + kSpareHostShare);
 }
 
-// The largest go first, since the small ones can even out what those leave.
-std::vector<NodeIndex> devices_by_demand(const Plant& plant, const std::vector<Demand>& demands) {
-  std::vector<NodeIndex> devices;
-  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    if (plant.nodes()[node].kind == NodeKind::device && !plant.nodes()[node].removed) devices.push_back(node);
-  }
-  std::ranges::sort(devices, {}, [&](NodeIndex node) {
-    return std::pair(-demands[node].work_mbps, std::string_view(plant.nodes()[node].id));
-  });
-  return devices;
+// A device's link to a passive switch.
+struct Cable {
+  NodeIndex device = 0;
+  Plant::Port port;
+  TreeSet allowed;
+  std::size_t hosts_wanted = 0;  // zero unless the device's hosts are chosen with this cable
+  TreeIndex tree = 0;
+};
+
+// The plant in which each of those cables is in all trees, so that its ways show what each tree would give.
+Layout with_all_trees(const Plant& plant, std::span<const Cable> cables) {
+  TreeList all{std::vector<TreeIndex>(plant.trees().count())};
+  std::iota(all.numbers.begin(), all.numbers.end(), 0);
+  Layout layout = plant.layout();
+  for (const Cable& cable : cables) layout.links[cable.port.link].trees = all;
+  return layout;
 }
 
-// Gives a device the near servers that can run its stages and have the least to do so far.
-class HostChoice {
+// Gives each cable the tree, and its device the hosts, that are near and have the least to do so far.
+class Placement {
  public:
-  HostChoice(const Plant& plant, const std::vector<Demand>& demands, Layout& layout)
-      : plant_(plant), demands_(demands), layout_(layout), loads_(plant.nodes().size()) {
-    for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-      for (const Plant::Port& port : plant.ports(node))
-        loads_[node].card_mbps = std::max(loads_[node].card_mbps, plant.links()[port.link].mbps);
-      book(node);
+  // It keeps the devices' hosts in `nodes`.
+  Placement(const Plant& plant, std::span<const Cable> cables, const std::vector<Demand>& demands,
+            std::vector<Node>& nodes)
+      : plant_(with_all_trees(plant, cables)), demands_(demands), nodes_(nodes), ports_(plant_), hosts_(nodes.size()) {
+    for (NodeIndex node = 0; node < nodes.size(); ++node) {
+      for (const Plant::Port& port : plant_.ports(node))
+        hosts_[node].card_mbps = std::max(hosts_[node].card_mbps, plant_.links()[port.link].mbps);
+      book_hosts(node, 1);
     }
   }
 
-  // False if it finds fewer than that.
-  bool give(NodeIndex device, const Plant::Port& cable, std::size_t wanted) {
-    const Demand& demand = demands_[device];
-    // A state is kept by its sink's host, so that sink can have no second one.
-    const std::size_t count = demand.kept.empty() ? wanted : 1;
-    std::vector<NodeIndex>& hosts = layout_.nodes[device].hosts;
-    // Of each server: the stages that speak against it, and its cost.
-    std::vector<std::tuple<std::ptrdiff_t, double, NodeIndex>> offers;
-    for (const auto& [server, links] : servers_behind(cable)) {
-      const auto is_unfit = [&](const Stage* stage) { return !analysis::may_run(plant_, *stage, server); };
-      const std::ptrdiff_t against = demand.kept.empty() ? std::ranges::count_if(demand.stages, is_unfit)
-                                                         : std::ranges::count_if(demand.kept, std::not_fn(is_unfit));
-      offers.emplace_back(against, links + cost_of(demand, server), server);
+  // The cable must not be booked.
+  void choose(Cable& cable) {
+    crowding_.clear();
+    const std::vector<Offer> offers = offers_to(cable);
+    const auto is_reached_first = [&](const Offer& one) {
+      return way_in(*one.ways, lowest_of(cable.allowed)) != nullptr;
+    };
+    std::optional<std::pair<std::ptrdiff_t, double>> least;
+    for (std::size_t tree = 0; tree < plant_.trees().count(); ++tree) {
+      if (!cable.allowed[tree]) continue;
+      std::vector<Offer> own;
+      for (Offer offer : offers) {
+        const Route* way = way_in(*offer.ways, tree);
+        if (way == nullptr) continue;
+        offer.cost += cost_of(cable, *way);
+        own.push_back(offer);
+      }
+      if (cable.hosts_wanted > 0) {
+        own = best_of(std::move(own), cable.hosts_wanted);
+      } else if (std::ranges::count_if(own, is_reached_first) < std::ranges::count_if(offers, is_reached_first)) {
+        continue;  // it would cut the device off from a host that the plant states
+      }
+      std::pair<std::ptrdiff_t, double> cost{-std::ssize(own), 0};
+      for (std::size_t place = 0; place < own.size(); ++place)
+        cost.second += share_of_host(place, own.size()) * own[place].cost;
+      if (least && cost >= *least) continue;
+      least = cost;
+      cable.tree = tree;
+      if (cable.hosts_wanted == 0) continue;
+      nodes_[cable.device].hosts.resize(own.size());
+      std::ranges::transform(own, nodes_[cable.device].hosts.begin(), &Offer::server);
     }
-    while (hosts.size() < count && !offers.empty()) {
-      // If all others are in one zone, the last one is to outlast it.
-      const auto is_in_zone_of = [&](NodeIndex server) {
-        return [&, server](NodeIndex host) { return plant_.zone_of(host) == plant_.zone_of(server); };
-      };
-      const auto best = std::ranges::min_element(offers, {}, [&](const auto& offer) {
-        const auto [unfit, cost, server] = offer;
-        const bool shares_fate = hosts.size() + 1 == count && std::ranges::all_of(hosts, is_in_zone_of(server));
-        return std::tuple(unfit, shares_fate, cost, server);
-      });
-      hosts.push_back(std::get<NodeIndex>(*best));
-      offers.erase(best);
+  }
+
+  // Adds with a sign of 1, and takes away with -1.
+  void book(const Cable& cable, double sign) {
+    if (cable.hosts_wanted > 0) book_hosts(cable.device, sign);
+    book_ways(cable, cable.tree, sign, ports_);
+  }
+
+  // With each cable in the tree that it has, or else in the lowest that it may have.
+  double fullest_trunk(std::span<const Cable> cables, bool is_as_chosen) {
+    PortLoads loads(plant_);
+    for (const Cable& cable : cables) book_ways(cable, is_as_chosen ? cable.tree : lowest_of(cable.allowed), 1, loads);
+    double most = 0;
+    for (LinkIndex link = 0; link < plant_.links().size(); ++link) {
+      if (is_trunk(plant_.layout(), plant_.links()[link]))
+        most = std::max(
+            {most, loads.share_booked(link_resource(link, false)), loads.share_booked(link_resource(link, true))});
     }
-    book(device);
-    return hosts.size() == wanted;
+    return most;
   }
 
  private:
-  struct Load {
+  struct HostLoad {
     double card_mbps = 0;
     double mbps = 0;
     double lanes = 0;
   };
-  using Servers = std::vector<std::pair<NodeIndex, int>>;  // with the trunks on the way
+  struct Route {
+    std::vector<ResourceIndex> links;  // from a device's switch to a server
+    TreeSet trees;                     // in which it is the routed way
+  };
+  using Routes = std::vector<Route>;
+  struct Offer {
+    NodeIndex server = 0;
+    double cost = 0;
+    const Routes* ways = nullptr;
+  };
 
-  void book(NodeIndex device) {
-    const std::vector<NodeIndex>& hosts = layout_.nodes[device].hosts;
-    for (std::size_t place = 0; place < hosts.size(); ++place) {
-      loads_[hosts[place]].mbps += share_of_host(place, hosts.size()) * std::max(demands_[device].work_mbps, 1.0);
-      loads_[hosts[place]].lanes += share_of_host(place, hosts.size()) * demands_[device].lanes;
-    }
+  static const Route* way_in(const Routes& routes, std::size_t tree) {
+    const auto found = std::ranges::find_if(routes, [&](const Route& route) { return route.trees[tree]; });
+    return found == routes.end() ? nullptr : &*found;
   }
 
-  [[nodiscard]] double cost_of(const Demand& demand, NodeIndex server) const {
-    const Load& load = loads_[server];
-    const double card = (load.mbps + demand.work_mbps / 2) / load.card_mbps;
-    const double lanes = (load.lanes + demand.lanes / 2) / std::max(plant_.nodes()[server].lanes, 1);
-    double gain = 0;
-    for (const auto& [partner, worth] : demand.partners) {
-      if (std::ranges::count(layout_.nodes[partner].hosts, server) > 0) gain = std::max(gain, worth);
+  // They are the same for all devices on one switch.
+  const Routes& routes_to(const Cable& cable, NodeIndex server) {
+    const auto [known, is_new] = routes_.try_emplace(std::pair(cable.port.to, server));
+    TreeSet taken;
+    for (const Way& way : is_new ? bookable_ways(plant_, cable.device, server, false) : std::vector<Way>()) {
+      if (way.first != cable.port.out) continue;
+      Route route{links_of(plant_, way), ~taken};
+      route.links.erase(route.links.begin());
+      for (const ResourceIndex link : route.links) route.trees &= plant_.trees().of(index_of_resource(link));
+      taken |= route.trees;
+      if (route.trees.any()) known->second.push_back(std::move(route));
     }
-    return kFullHostCost * (card * card + lanes * lanes) - gain;
+    return known->second;
   }
 
-  // The edge nodes that the cable reaches on a tree of its own.
-  const Servers& servers_behind(const Plant::Port& cable) {
-    const std::optional<TreeList>& stated = plant_.links()[cable.link].trees;
-    const std::vector<TreeIndex> trees = stated ? stated->numbers : std::vector<TreeIndex>{0};
-    const auto [known, is_new] = servers_.try_emplace(std::pair(cable.to, trees));
+  // The edge nodes that a switch reaches across passive ones, each with the fewest trunks on the way.
+  const std::vector<std::pair<NodeIndex, int>>& servers_behind(NodeIndex first) {
+    const auto [known, is_new] = servers_.try_emplace(first);
     if (!is_new) return known->second;
-    std::vector<bool> is_seen(plant_.nodes().size());
-    is_seen[cable.to] = true;
-    Servers switches{{cable.to, 0}};
+    std::vector<bool> is_seen(nodes_.size());
+    is_seen[first] = true;
+    std::vector<std::pair<NodeIndex, int>> switches{{first, 0}};
     for (std::size_t next = 0; next < switches.size(); ++next) {
       const auto [at, trunks] = switches[next];
       for (const Plant::Port& port : plant_.ports(at)) {
-        const TreeSet& own = plant_.trees().of(port.link);
-        const auto leads_there = [&](TreeIndex tree) { return own[tree] && plant_.trees().joins(tree, cable.to, at); };
-        if (is_seen[port.to] || own.none()) continue;
-        if (plant_.is_passive(port.to)) {
-          switches.emplace_back(port.to, trunks + 1);
-        } else if (plant_.nodes()[port.to].kind == NodeKind::edge && std::ranges::any_of(trees, leads_there)) {
-          known->second.emplace_back(port.to, trunks);
-        } else {
-          continue;
-        }
+        if (is_seen[port.to] || plant_.trees().of(port.link).none()) continue;
         is_seen[port.to] = true;
+        if (plant_.is_passive(port.to)) switches.emplace_back(port.to, trunks + 1);
+        if (nodes_[port.to].kind == NodeKind::edge) known->second.emplace_back(port.to, trunks);
       }
     }
     return known->second;
   }
 
-  const Plant& plant_;
-  const std::vector<Demand>& demands_;
-  Layout& layout_;
-  std::vector<Load> loads_;  // by node
-  absl::flat_hash_map<std::pair<NodeIndex, std::vector<TreeIndex>>, Servers> servers_;
-};
-
-// Gives a cable the tree whose ways to the device's hosts are short and have the least on them so far.
-class TreeSpread {
- public:
-  // In this plant, each cable that is yet to get a tree is in all of them.
-  TreeSpread(const Plant& plant, const std::vector<Demand>& demands)
-      : plant_(plant), demands_(demands), mbps_(plant.resource_bound()), mbps_in_first_(plant.resource_bound()) {}
-
-  // Books the device's frames on that cable, and gives the tree that they take. It is one of the cable's.
-  TreeIndex place(NodeIndex device, const Plant::Port& cable) {
-    const std::vector<Route> routes = routes_of(device, cable);
-    const TreeSet& allowed = plant_.trees().of(cable.link);
-    const TreeIndex first = lowest_of(allowed);
-    TreeIndex best = first;
-    double least = cost_of(device, routes, first);
-    for (std::size_t tree = first + 1U; tree < plant_.trees().count(); ++tree) {
-      const auto is_cut_off = [&](const Route& route) { return route.trees[first] && !route.host_trees[tree]; };
-      if (!allowed[tree] || std::ranges::any_of(routes, is_cut_off)) continue;
-      const double cost = cost_of(device, routes, tree);
-      if (cost < least) best = tree;
-      least = std::min(least, cost);
+  // Their costs are without those of their ways.
+  std::vector<Offer> offers_to(const Cable& cable) {
+    std::vector<Offer> offers;
+    if (cable.hosts_wanted == 0) {
+      for (const NodeIndex host : nodes_[cable.device].hosts) offers.push_back({host, 0, &routes_to(cable, host)});
+      return offers;
     }
-    for_each_port(device, routes, best, [&](ResourceIndex port, double mbps) { mbps_[port] += mbps; });
-    for_each_port(device, routes, first, [&](ResourceIndex port, double mbps) { mbps_in_first_[port] += mbps; });
-    return best;
+    std::vector<std::pair<double, Offer>> all;
+    for (const auto& [server, trunks] : servers_behind(cable.port.to)) {
+      const double cost = cost_of(demands_[cable.device], server);
+      all.emplace_back(cost + trunks, Offer{server, cost});
+    }
+    std::ranges::sort(all, {}, [](const auto& one) { return std::pair(one.first, one.second.server); });
+    std::size_t far = 0;
+    for (auto& [rank, offer] : all) {
+      const bool is_far = !offers.empty() && plant_.zone_of(offer.server) != plant_.zone_of(offers.front().server);
+      if (offers.size() >= kNearCandidates && (!is_far || far >= kFarCandidates)) continue;
+      offer.ways = &routes_to(cable, offer.server);
+      if (std::ranges::none_of(*offer.ways, [&](const Route& way) { return (way.trees & cable.allowed).any(); }))
+        continue;
+      far += is_far ? 1 : 0;
+      offers.push_back(offer);
+    }
+    return offers;
   }
 
-  void report(Assignment& result) const {
-    for (LinkIndex link = 0; link < plant_.links().size(); ++link) {
-      if (!is_trunk(plant_.layout(), plant_.links()[link])) continue;
-      for (const ResourceIndex port : {link_resource(link, false), link_resource(link, true)}) {
-        result.fullest_trunk_before = std::max(result.fullest_trunk_before, mbps_in_first_[port] / room_mbps(port));
-        result.fullest_trunk_after = std::max(result.fullest_trunk_after, mbps_[port] / room_mbps(port));
-      }
-    }
+  // If all others are in one zone, the last one is to outlast that.
+  [[nodiscard]] std::vector<Offer> best_of(std::vector<Offer> offers, std::size_t count) const {
+    std::ranges::sort(offers, {}, [](const Offer& one) { return std::pair(one.cost, one.server); });
+    if (offers.size() <= count) return offers;
+    const auto last = offers.begin() + static_cast<std::ptrdiff_t>(count) - 1;
+    const auto far = std::ranges::find_if(
+        offers, [&](const Offer& one) { return plant_.zone_of(one.server) != plant_.zone_of(offers.front().server); });
+    if (count > 1 && far != offers.end() && far > last && far->cost < last->cost + kUnfitHostCost / 2) *last = *far;
+    offers.resize(count);
+    return offers;
   }
 
- private:
-  struct Route {
-    std::vector<ResourceIndex> links;  // from the device
-    double share = 0;
-    TreeSet trees;       // in which this is the routed way to its host
-    TreeSet host_trees;  // that have any way to that host
-  };
+  [[nodiscard]] double cost_of(const Demand& demand, NodeIndex server) const {
+    const auto is_unfit = [&](const Stage* stage) { return !analysis::may_run(plant_, *stage, server); };
+    const std::ptrdiff_t against = demand.kept.empty() ? std::ranges::count_if(demand.stages, is_unfit)
+                                                       : std::ranges::count_if(demand.kept, std::not_fn(is_unfit));
+    const HostLoad& load = hosts_[server];
+    const double card = (load.mbps + demand.work_mbps / 2) / load.card_mbps;
+    const double lanes = (load.lanes + demand.lanes / 2) / std::max(nodes_[server].lanes, 1);
+    double gain = 0;
+    for (const auto& [partner, worth] : demand.partners) {
+      if (worth > gain && std::ranges::count(nodes_[partner].hosts, server) > 0) gain = worth;
+    }
+    return kUnfitHostCost * static_cast<double>(against) + kFullHostCost * (card * card + lanes * lanes) - gain;
+  }
 
-  [[nodiscard]] std::vector<Route> routes_of(NodeIndex device, const Plant::Port& cable) const {
-    std::vector<Route> routes;
-    const std::vector<NodeIndex>& hosts = plant_.nodes()[device].hosts;
+  // A device that no chain uses yet counts a little, so that such devices are spread too.
+  [[nodiscard]] PortLoads::Stream stream_of(NodeIndex device, bool is_sent) const {
+    const Demand& demand = demands_[device];
+    const double mbps = std::max(is_sent ? demand.sent_mbps : demand.received_mbps, 0.1);
+    const double frame = std::clamp<double>(demand.largest_bytes.value_or(0), 100, plant_.layout().packets.mtu);
+    return {mbps, frame + mbps / 8 * (static_cast<double>(send_window_us(plant_, device)) + kUsualLagUs)};
+  }
+
+  // It goes by the device's busier direction.
+  double cost_of(const Cable& cable, const Route& way) {
+    const Demand& demand = demands_[cable.device];
+    const bool is_sent = demand.sent_mbps >= demand.received_mbps;
+    const PortLoads::Stream stream = stream_of(cable.device, is_sent).times(0.5);
+    double crowding = 0;
+    for (ResourceIndex before = cable.port.out; const ResourceIndex link : way.links) {
+      const auto [port, input] = is_sent ? std::pair(link, before) : std::pair(opposite(before), opposite(link));
+      const auto [known, is_new] = crowding_.try_emplace(std::pair(port, input));
+      if (is_new) known->second = ports_.crowding(port, input, stream);
+      crowding += known->second;
+      before = link;
+    }
+    return static_cast<double>(way.links.size()) + crowding * (demand.is_small(plant_) ? kCrowdingForSmall : 1);
+  }
+
+  void book_hosts(NodeIndex device, double sign) {
+    const std::vector<NodeIndex>& hosts = nodes_[device].hosts;
     for (std::size_t place = 0; place < hosts.size(); ++place) {
-      const std::size_t begin = routes.size();
-      TreeSet taken;
-      for (const Way& way : bookable_ways(plant_, device, hosts[place], false)) {
-        if (way.first != cable.out) continue;
-        Route route{links_of(plant_, way), share_of_host(place, hosts.size()), ~taken};
-        for (const ResourceIndex link : route.links) route.trees &= plant_.trees().of(index_of_resource(link));
-        taken |= route.trees;
-        if (route.trees.any()) routes.push_back(std::move(route));
-      }
-      for (Route& route : std::span(routes).subspan(begin)) route.host_trees = taken;
-    }
-    return routes;
-  }
-
-  template <class Visit>
-  void for_each_port(NodeIndex device, const std::vector<Route>& routes, std::size_t tree, Visit visit) const {
-    // A device that no chain uses yet counts a little, so that such devices are spread too.
-    const double sent = std::max(demands_[device].sent_mbps, 0.1);
-    const double received = std::max(demands_[device].received_mbps, 0.1);
-    for (const Route& route : routes) {
-      for (const ResourceIndex link : route.trees[tree] ? std::span(route.links) : std::span<const ResourceIndex>()) {
-        visit(link, route.share * sent);
-        visit(opposite(link), route.share * received);
-      }
+      const double share = sign * share_of_host(place, hosts.size());
+      hosts_[hosts[place]].mbps += share * std::max(demands_[device].work_mbps, 1.0);
+      hosts_[hosts[place]].lanes += share * demands_[device].lanes;
     }
   }
 
-  [[nodiscard]] double room_mbps(ResourceIndex port) const {
-    return 8.0 * std::max(plant_.capacity(port), 1) / plant_.timing().slot_us;
+  void book_ways(const Cable& cable, TreeIndex tree, double sign, PortLoads& loads) {
+    const std::vector<NodeIndex>& hosts = nodes_[cable.device].hosts;
+    for (std::size_t place = 0; place < hosts.size(); ++place) {
+      const Route* way = way_in(routes_to(cable, hosts[place]), tree);
+      if (way == nullptr) continue;
+      std::vector<ResourceIndex> links{cable.port.out};
+      links.insert(links.end(), way->links.begin(), way->links.end());
+      const double share = sign * share_of_host(place, hosts.size());
+      loads.add(links, stream_of(cable.device, true).times(share));
+      std::ranges::reverse(links);
+      std::ranges::transform(links, links.begin(), opposite);
+      loads.add(links, stream_of(cable.device, false).times(share));
+    }
   }
 
-  [[nodiscard]] double cost_of(NodeIndex device, const std::vector<Route>& routes, std::size_t tree) const {
-    double cost = 0;
-    for_each_port(device, routes, tree, [&](ResourceIndex port, double mbps) {
-      cost += mbps * (1 + kFullLinkCost * std::pow((mbps_[port] + mbps) / room_mbps(port), 2));
-    });
-    return cost;
-  }
-
-  const Plant& plant_;
+  const Plant plant_;
   const std::vector<Demand>& demands_;
-  std::vector<double> mbps_;           // by port
-  std::vector<double> mbps_in_first_;  // as it would be if each cable were in the lowest of its trees
+  std::vector<Node>& nodes_;
+  PortLoads ports_;
+  std::vector<HostLoad> hosts_;                                                     // by node
+  absl::node_hash_map<std::pair<NodeIndex, NodeIndex>, Routes> routes_;             // by switch and server
+  absl::flat_hash_map<NodeIndex, std::vector<std::pair<NodeIndex, int>>> servers_;  // by switch
+  absl::flat_hash_map<std::pair<ResourceIndex, ResourceIndex>, double> crowding_;  // for the cable that is being placed
 };
 
-void give_hosts(const Plant& plant, const std::vector<Demand>& demands, std::size_t count, Assignment& result) {
-  HostChoice choice(plant, demands, result.layout);
-  for (const NodeIndex device : devices_by_demand(plant, demands)) {
-    const std::span<const Plant::Port> cables = plant.ports(device);
-    const auto cable = std::ranges::find_if(cables, [&](const Plant::Port& port) { return plant.is_passive(port.to); });
-    if (cable == cables.end() || plant.is_hosted(device) || plant.nodes()[device].carry_mbps) continue;
-    if (!choice.give(device, *cable, count)) result.short_of_hosts.push_back(device);
-    result.given_hosts += result.layout.nodes[device].hosts.empty() ? 0 : 1;
+// Those of the devices that have hosts or are to get some. The largest go first, since the small ones can even out what
+// those leave.
+std::vector<Cable> cables_of(const Plant& plant, const std::vector<Demand>& demands, std::size_t hosts) {
+  std::vector<Cable> cables;
+  for (NodeIndex device = 0; device < plant.nodes().size(); ++device) {
+    const Node& node = plant.nodes()[device];
+    const bool gets_hosts = hosts > 0 && node.kind == NodeKind::device && node.hosts.empty() && !node.carry_mbps;
+    // A state is kept by its sink's host, so that sink can have no second one.
+    std::size_t wanted = !gets_hosts ? 0 : demands[device].kept.empty() ? hosts : 1;
+    for (const Plant::Port& port : plant.ports(device)) {
+      if ((!gets_hosts && node.hosts.empty()) || !plant.is_passive(port.to)) continue;
+      const TreeSet allowed = plant.links()[port.link].trees ? plant.trees().of(port.link) : ~TreeSet();
+      if (allowed.any()) cables.push_back({device, port, allowed, std::exchange(wanted, 0)});
+    }
   }
-  std::ranges::sort(result.short_of_hosts);
+  std::ranges::stable_sort(cables, {}, [&](const Cable& cable) {
+    return std::pair(-demands[cable.device].work_mbps, std::string_view(plant.nodes()[cable.device].id));
+  });
+  return cables;
 }
 
-void give_trees(const Plant& plant, const std::vector<Demand>& demands, Assignment& result) {
-  std::vector<std::pair<NodeIndex, Plant::Port>> cables;
-  for (const NodeIndex device : devices_by_demand(plant, demands)) {
-    for (const Plant::Port& port : plant.ports(device)) {
-      if (!result.layout.nodes[device].hosts.empty() && plant.is_passive(port.to) && plant.trees().of(port.link).any())
-        cables.emplace_back(device, port);
+void give_hosts_and_trees(const Plant& plant, const std::vector<Demand>& demands, std::size_t hosts,
+                          Assignment& result) {
+  std::vector<Cable> cables = cables_of(plant, demands, hosts);
+  Placement placement(plant, cables, demands, result.layout.nodes);
+  for (int pass = 0; pass < kPasses; ++pass) {
+    for (std::span rest = cables; !rest.empty();) {
+      // A device's cables are placed together, since new hosts change the ways of them all.
+      const std::span own(rest.begin(),
+                          std::ranges::find_if(rest, [&](const Cable& one) { return one.device != rest[0].device; }));
+      for (const Cable& cable : own.first(pass == 0 ? 0 : own.size())) placement.book(cable, -1);
+      for (Cable& cable : own) {
+        placement.choose(cable);
+        placement.book(cable, 1);
+      }
+      rest = rest.subspan(own.size());
     }
   }
-  const auto is_stated = [&](const auto& cable) { return plant.links()[cable.second.link].trees.has_value(); };
-  const auto open = std::ranges::stable_partition(cables, is_stated);
-  TreeList all{std::vector<TreeIndex>(plant.trees().count())};
-  std::iota(all.numbers.begin(), all.numbers.end(), 0);
-  Layout widened = result.layout;
-  for (const auto& [device, port] : open) widened.links[port.link].trees = all;
-  const Plant with_all_trees(std::move(widened));
-  TreeSpread spread(with_all_trees, demands);
-  for (const auto& cable : cables) {
-    const TreeIndex tree = spread.place(cable.first, cable.second);
-    if (is_stated(cable)) continue;
-    result.layout.links[cable.second.link].trees = TreeList{{tree}};
-    ++result.given_trees;
+  for (const Cable& cable : cables) {
+    const std::size_t found = result.layout.nodes[cable.device].hosts.size();
+    if (cable.hosts_wanted > 0 && found < hosts) result.short_of_hosts.push_back(cable.device);
+    if (found == 0) continue;
+    result.given_hosts += cable.hosts_wanted > 0 ? 1 : 0;
+    std::optional<TreeList>& trees = result.layout.links[cable.port.link].trees;
+    result.given_trees += trees ? 0 : 1;
+    if (!trees) trees = TreeList{{cable.tree}};
   }
-  spread.report(result);
+  std::ranges::sort(result.short_of_hosts);
+  result.fullest_trunk_before = placement.fullest_trunk(cables, false);
+  result.fullest_trunk_after = placement.fullest_trunk(cables, true);
 }
 
 // A device that no chain uses may be a camera, whose pictures must not get ahead of the control loops.
@@ -343,10 +349,8 @@ void give_classes(const Plant& plant, const std::vector<Demand>& demands, Assign
   for (NodeIndex device = 0; device < demands.size(); ++device) {
     Node& node = result.layout.nodes[device];
     if (node.hosts.empty() || node.queue_class) continue;
-    const std::optional<std::int32_t> bytes = demands[device].largest_bytes;
-    const bool is_small = bytes && paced_bytes(plant, *bytes, false) < full_frame(plant);
-    node.queue_class = is_small ? QueueClass::small : QueueClass::large;
-    result.given_small += is_small ? 1 : 0;
+    node.queue_class = demands[device].is_small(plant) ? QueueClass::small : QueueClass::large;
+    result.given_small += node.queue_class == QueueClass::small ? 1 : 0;
     ++result.given_classes;
   }
 }
@@ -367,8 +371,7 @@ Assignment assign(const Plant& plant, std::span<const SpecPtr> chains, int hosts
   Assignment result{.layout = plant.layout()};
   if (!plant.has_segments()) return result;
   const std::vector<Demand> demands = demands_of(plant, chains);
-  if (hosts > 0) give_hosts(plant, demands, hosts, result);
-  give_trees(plant, demands, result);
+  give_hosts_and_trees(plant, demands, hosts, result);
   if (plant.layout().packets.has_small_class()) give_classes(plant, demands, result);
   return result;
 }
