@@ -40,7 +40,7 @@ function(add_test_program name folder)
     list(GET members 0 first)
     cmake_path(GET first STEM first)
     set(joined ${PROJECT_BINARY_DIR}/groups/${name}/from_${first}.cpp)
-    add_custom_command(OUTPUT ${joined} DEPENDS ${members} ${script} VERBATIM
+    add_custom_command(OUTPUT ${joined} DEPENDS ${members} ${test_headers} ${script} VERBATIM
                        COMMAND ${CMAKE_COMMAND} "-DFILES=${group}" -DJOINED=${joined} -DBUILD=${PROJECT_BINARY_DIR}
                                -P ${script})
     list(APPEND joined_files ${joined})
@@ -73,3 +73,4 @@ function(add_test_program name folder)
 endfunction()
 
 add_custom_target(test_groups)
+file(GLOB test_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/*/*.h)
