@@ -14,5 +14,5 @@
 
 **Hosts that were never neighbours,** or a new one that has restarted, lack each other's keys. So a host without a controller now [asks its own neighbours](../asking-the-neighbours.md). `DistantHost.N1870Silences*` fails without that.
 
-**Left.** A host that returns by its cable serves until the next answer comes, for about 50 ms, and `DistantHost.N1870AndOne*` is expected to fail. One that can read no agent that has a controller goes on, [as in N2052](n2052-later-host-misses-a-restore.md).
-To be sure, an only host would have to fall silent whenever it comes back from any stall or cut without a controller. That would stop the commonest small plant for a handover that hardly ever happens, and was not built.
+**The rest.** A host that returned by its cable served until the next answer came, for about 50 ms, and one that could read no agent with a controller went on. We had refused to silence an only host whenever it comes back from a stall or a cut without a controller.
+[Its lease](../device-lease.md) now does just that, and has replaced the pact with a neighbour (`DistantHost.N1870*`). What is left is [as in N2052](n2052-later-host-misses-a-restore.md).

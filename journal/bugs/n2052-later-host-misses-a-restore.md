@@ -12,5 +12,7 @@
 
 **Tests.** `FurtherHost.N2052*` and `DistantHost.N2052*`. With real processes and four servers, 88 of the cycles in the 10 s after a restore were doubled before, and none is now.
 
-**What no fix can reach.** The later host may hear no agent that has a controller, or only processes whose keys it lacks since they have started meanwhile. All that it can trust is then just as in a loss of the controllers, in which it must go on.
+**Neighbours that have restarted** have keys that the later host lacks, so it gets no answer. It then hears nobody, and [its lease](../device-lease.md) runs out (`DistantHost.N2052NorIfItsNeighboursHaveRestarted`).
+
+**What no fix can reach.** The later host may hear neighbours, none of which has a controller. That is just as in a loss of the controllers, in which it must go on.
 The restored host cannot wait for it either, since the backup need not know that it exists. `DistantHost.N2052NorIfNoNeighbour*` is expected to fail.

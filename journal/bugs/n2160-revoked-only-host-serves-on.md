@@ -10,4 +10,4 @@
 
 **Tests.** `FurtherHost.N2160*`, and the tester's script.
 
-**Left.** A host that is paused or cut off for over 10 s from the revocation on is no longer read by its neighbours, and gets no answer. Switch a revoked machine off.
+**The rest.** A host that was paused or cut off for over 10 s from the revocation on was no longer read by its neighbours, and got no answer. [A lease](../device-lease.md) has replaced that answer, and covers this too (`FurtherHost.N2160AlsoIfItWasPausedMeanwhile`).

@@ -307,7 +307,7 @@ TEST_F(Feeds, AnAgentWhoseNodeAnotherGoesOnServingIsNotBelievedAndIsRejected) {
   propose({ledger::Register{{kSwitch}, "spare"}}, {});
   rival_word = plant_now;
   say(Subscribe{1, true});
-  rival_word = plant_now += 300ms;
+  rival_word = plant_now += 500ms;
   say(Heartbeat{.links = {{kSwitch}}});
   EXPECT_THAT(heard, ElementsAre());
   EXPECT_EQ(told<Rejected>(), 1);

@@ -72,7 +72,7 @@ Agents::Host& Agents::host_of(NodeIndex node) {
 void Agents::start(Host& host) {
   if (host.process.up()) return;
   host.process.start();
-  const auto number = std::ranges::find(hosts_, host.node, &Host::node) - hosts_.begin();
+  const auto number = std::ranges::find(hosts_, &host, [](const Host& one) { return &one; }) - hosts_.begin();
   host.core = std::make_unique<agent::Agent>(
       agent::Settings{.nodes = {plant_->nodes()[host.node].id},
                       .address = std::to_string(number),
@@ -96,6 +96,13 @@ void Agents::start(Host& host) {
     if (may_run_on(*plant_, plant_->home(*plant_->find_node(program.node)), host.node))
       host.machine->on_program(program);
   }
+}
+
+Agents::Host& Agents::start_spare(NodeIndex node) {
+  Host& spare = hosts_.emplace_back(world_, node, [this, number = hosts_.size()] { turn(number); });
+  spare.has_rival = host_of(node).has_rival = true;
+  start(spare);
+  return spare;
 }
 
 template <class Arrive>
@@ -182,6 +189,7 @@ void Agents::turn(std::size_t number) {
       host.clock_set_at = world_.now();
   }
   for (const std::string& remark : output.remarks) world_.trace("{}: {}", plant_->nodes()[host.node].id, remark);
+  if (output.rejected && host.has_rival) return world_.after(0, [this, &host] { kill(host, true); });
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
   for (const Member member : output.connect) connect(host, member);

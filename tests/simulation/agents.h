@@ -30,6 +30,7 @@ class Agents {
     std::vector<agent::Fault> network_faults;
     std::optional<Member> known_controllers;  // the first so many, from its next start on
     bool has_disk = false;
+    bool has_rival = false;  // another machine claims its node, so a controller may reject it
     std::optional<protocol::TimeMark> time_mark;  // on that disk
     Micros clock_offset_us = 0;
     Micros clock_set_at = -kNever;  // when a controller last moved its plant time by more than the network explains
@@ -51,6 +52,8 @@ class Agents {
   [[nodiscard]] std::deque<Host>& hosts() { return hosts_; }
 
   void start(Host& host);
+  // Starts another machine for the node. Whichever of the two is rejected stops.
+  Host& start_spare(NodeIndex node);
   void set_time_for_a_datagram(Micros time) { time_for_a_datagram_ = time; }
   void kill(Host& host, bool closes_socket);
   // Lost if the process is down or has no plant yet. Returns whether it was done.

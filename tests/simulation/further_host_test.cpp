@@ -4,6 +4,7 @@
 
 #include "admission/plant_change.h"
 #include "ledger/tables.h"
+#include "model/timers.h"
 #include "replica/tally.h"
 #include "simulation/script.h"
 #include "support/known.h"
@@ -64,6 +65,11 @@ class FurtherHost : public ::testing::Test {
     Agents::Host& host = plant.agents.host_of(node);
     plant.agents.kill(host, true);
     plant.agents.start(host);
+  }
+  void restart_all_but(NodeIndex node) {
+    for (const Agents::Host& host : plant.agents.hosts()) {
+      if (host.node != node) restart(host.node);
+    }
   }
   // The only host fails, and its chain goes to a further one.
   void replace_failed_host(Kind kind, bool stays_listed = true) {
@@ -150,8 +156,17 @@ TEST_F(FurtherHost, N2160AnOnlyOneFallsSilentWhenItIsShutOut) {
   revoke_only_host();
   EXPECT_EQ(plant.hears("c", 2'500 * kMillisecond), Script::Words{"m"});
   EXPECT_GT(plant.agents.programs.log_of("c").heard.back().at, plant.world.now() - spec.deadline_us) << "it may renew";
-  plant.run(kSecond);
+  plant.run(1'500 * kMillisecond);
   EXPECT_THAT(plant.hears("c", kSecond), ::testing::IsEmpty());
+}
+
+TEST_F(FurtherHost, N2160AlsoIfItWasPausedMeanwhile) {
+  revoke_only_host();
+  Process& process = plant.agents.host_of(edge_of(0)).process;
+  process.pause();
+  plant.run(15 * kSecond);
+  process.resume();
+  EXPECT_THAT(plant.hears("c", 3 * kSecond), ::testing::IsEmpty());
 }
 
 TEST_F(FurtherHost, N2160ButNotForANeighbourThatHasMissedItsRenewal) {
@@ -214,6 +229,24 @@ TEST_F(DistantHost, N2052NorIfNoNeighbourOfItHearsOfTheRestore) {
   expected_failure("N2052", is_served_once_and_last_by_former());
 }
 
+// It lacks their new keys, so they can tell it nothing. Plant time goes back with that restore, so no names are
+// compared.
+TEST_F(DistantHost, N2052NorIfItsNeighboursHaveRestarted) {
+  Micros silent_by = 0;
+  replace_host_and_restore(true, [&] {
+    restart_all_but(further);
+    silent_by = plant.world.now() + micros(timers::kFailAfter);
+  });
+  EXPECT_TRUE(has_one_host(silent_by));
+}
+
+TEST_F(DistantHost, N1870SilencesAReplacedOneThatWakesAmongNewNeighbours) {
+  replace_failed_host(Kind::pause, false);
+  restart_all_but(edge_of(0));
+  plant.run(3 * kSecond);
+  EXPECT_TRUE(has_one_host(bring_back_without_controllers()));
+}
+
 // Its successor sends it no word.
 TEST_F(DistantHost, N1870SilencesAReplacedOneThatReturnsWithoutTheControllers) {
   replace_failed_host(Kind::pause, false);
@@ -225,9 +258,7 @@ TEST_F(DistantHost, N1870AndOneThatReturnsByItsCableAtOnce) {
   ASSERT_TRUE(plant.agents.inject(plant.agents.host_of(edge_of(0)), {agent::Fault::Kind::cut}));
   replace_failed_host(Kind::deaf, false);
   plant.run(kSecond / 4);
-  const Micros from = bring_back_without_controllers();
-  EXPECT_TRUE(has_one_host(from + 60 * kMillisecond));
-  expected_failure("N1870", has_one_host(from));
+  EXPECT_TRUE(has_one_host(bring_back_without_controllers()));
 }
 
 TEST_F(DistantHost, N1870AnOnlyOneGoesOnWithoutControllersWhileThePlantChangesElsewhere) {

@@ -136,8 +136,7 @@ TEST(LongStall, N1903NorDoesAJumpThatNoNeighbourShows) {
   plant.run(kSecond);
   const auto& heard = plant.agents.programs.log_of("c").heard;
   ASSERT_GT(heard.size(), 100U);
-  expected_failure(
-      "N1903", std::ranges::adjacent_find(heard, std::greater_equal(), &Programs::Frame::instance_us) == heard.end());
+  expect_no_instance_twice(plant);
 }
 
 TEST(LongStall, N1903AShortJumpCostsNoFrame) {

@@ -9,6 +9,7 @@
 
 #include "agent/checklist_facts.h"
 #include "agent/clocks.h"
+#include "agent/device_lease.h"
 #include "agent/device_watch.h"
 #include "agent/fold.h"
 #include "agent/hearsay.h"
@@ -190,7 +191,10 @@ class Agent::Parts final : private dataplane::Listener {
 
   Output poll() {
     if (clock_.is_behind_neighbours()) follow_clock(clock_.catch_up(now_.local));
-    if (clock_.take_back_jump(now_.local)) follow_clock(true);
+    if (clock_.take_back_jump(now_.local)) {
+      lease_.take_back_jump();
+      follow_clock(true);
+    }
     grants.end_batch(now_);
     for (protocol::AskConfirm& ask : std::exchange(to_confirm_, {})) {
       // A change is `aborted` once its sources have confirmed, and no frame must be taken for it after that.
@@ -218,6 +222,7 @@ class Agent::Parts final : private dataplane::Listener {
     notices.on_changes(changed_twins);
     notices.poll(now_);
     if (serving()) {
+      if (tick) lease_.extend(now_.local, monitor.last_heard_local(), dataplane.has_stints());
       if (tick && !session.is_served()) hearsay.ask(now_);
       if (tick) devices.tick(now_, output_.pings);
       probe.poll(now_);
@@ -336,14 +341,7 @@ class Agent::Parts final : private dataplane::Listener {
       session.renew();
       return;
     }
-    // Without a controller this agent may have missed that a revoked key has been renewed.
-    if (!follows_ledger()) return;
-    if (shut_out_addresses_.contains(std::string(from))) {
-      check->is_answer = true;
-      host_checks_.pass_back(*check, output_.datagrams);
-    } else if (!ways.contact_of(check->asker).is_revoked && host_checks_.may_pass_on(now_.local)) {
-      session.send(std::move(*check));
-    }
+    if (follows_ledger() && host_checks_.may_pass_on(now_.local)) session.send(std::move(*check));
   }
 
   void follow(const GrantTable::Entry& entry) {
@@ -397,7 +395,7 @@ class Agent::Parts final : private dataplane::Listener {
 
   void tell_time(bool stepped) {
     dataplane.set_clock(
-        {now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, marks_.reached_us(time())});
+        {now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, marks_.reached_us(time()), lease_.until_local() - set_back_us_});
   }
 
   [[nodiscard]] TimeMarks::Time time() const { return {cluster_, session.era(), now_.plant}; }
@@ -426,9 +424,10 @@ class Agent::Parts final : private dataplane::Listener {
   void refresh(Micros stall_us) {
     ++stalls_;
     clock_.note_gap(stall_us, now_.local);
+    lease_.note_gap(stall_us);
     output_.remarks.push_back(fmt::format("This process was stalled for {} ms.", stall_us / kMillisecond));
     session.renew();
-    stall_waits_until_ = stale_until_ = now_.local + micros(timers::kTableWait);
+    stale_until_ = now_.local + micros(timers::kTableWait);
   }
 
   void take(protocol::Rejected message) {
@@ -442,9 +441,8 @@ class Agent::Parts final : private dataplane::Listener {
     take(*ack.clock);
     if (!session.current() || ack.offer == protocol::Offer::none || !ack.clock->echo_local_us) return;
     informed_ = {*ack.clock->echo_local_us - set_back_us_};
-    // After a long stall any carrier waits for this. One that has no grant may not be running.
-    const bool is_awaited = now_.local < stall_waits_until_ && dataplane.has_real_grants();
-    if (dataplane.has_stints() || now_.local < stints_kept_until_ || is_awaited) dataplane.give(informed_);
+    lease_.renew(*ack.clock->echo_local_us);
+    if (dataplane.has_stints() || now_.local < stints_kept_until_) dataplane.give(informed_);
   }
 
   void take(const protocol::Welcome& welcome) {
@@ -496,13 +494,7 @@ class Agent::Parts final : private dataplane::Listener {
   void configure() {
     protocol::Slice slice = *slice_;
     std::ranges::move(ways.ports(), std::back_inserter(slice.ports));
-    const protocol::Slice& usable = shut_out_.take(slice);
-    shut_out_addresses_.clear();
-    for (std::size_t port = 0; port < slice.ports.size(); ++port) {
-      if (usable.ports[port].far_address != slice.ports[port].far_address)
-        shut_out_addresses_.insert(slice.ports[port].far_address);
-    }
-    dataplane.configure(usable, now_);
+    dataplane.configure(shut_out_.take(slice), now_);
     monitor.configure(slice, now_);
   }
 
@@ -554,6 +546,7 @@ class Agent::Parts final : private dataplane::Listener {
     std::ranges::for_each(table.stints, check_stints);
     tell_service(false, table.epoch);
     informed_ = {micros(session.chosen_at()) - set_back_us_};
+    lease_.renew(micros(session.chosen_at()));
     host_checks_.follow(table, *slice_);
     host_post_.set_routes(std::move(table.host_routes));
     if (dataplane.has_stints() || !table.stints.empty()) set_stints(table);
@@ -682,13 +675,12 @@ class Agent::Parts final : private dataplane::Listener {
   Marking marking_;
   ReportRelay relay_;
   ShutOut shut_out_;
-  absl::flat_hash_set<std::string> shut_out_addresses_;
+  DeviceLease lease_;
   HostPost host_post_{ways};
   HostChecks host_checks_{ways};
   Micros restore_is_news_until_ = -kNever;  // to a carrier that starts with the first attached chain
   carrier::Informed informed_;
   Micros stints_kept_until_ = -kNever;
-  Micros stall_waits_until_ = -kNever;
   absl::flat_hash_set<GrantId> refused_;  // that are in the ledger, and not in the table
   Stopwatch stopwatch_;
   PlantClock clock_;

@@ -76,14 +76,14 @@ void HostChecks::ask(Micros now_local, std::vector<dataplane::Datagram>& out) {
 void HostChecks::send(const Pair& pair, const HostCheck& check, std::vector<dataplane::Datagram>& out) const {
   const protocol::Contact far = ways_.contact_of(pair.second);
   const auto route = routes_.find(pair);
-  if (route != routes_.end() && !far.address.empty() && (check.is_answer || !far.is_revoked))
+  if (route != routes_.end() && !far.address.empty() && !far.is_revoked)
     out.push_back({far.address, header_of_checks() + encode(check), route->second});
 }
 
 std::optional<HostCheck> HostChecks::open(std::string_view from, std::string_view datagram) const try {
   auto check = Decoder(datagram.substr(header_of_checks().size())).get<HostCheck>();
   const protocol::Contact far = ways_.contact_of(check.is_answer ? check.neighbour : check.asker);
-  if ((far.is_revoked && check.is_answer) || far.address.empty() || far.address != from ||
+  if (far.is_revoked || far.address.empty() || far.address != from ||
       check.hosts.size() + check.devices.size() > kMostNodes)
     return std::nullopt;
   return check;

@@ -3,7 +3,7 @@
 // A restore or a change of the plant can give a device a host that its present one does not know, and so keeps no pact
 // with (ends/host_pact.h). If the present one has no controller, it would go on for ever. So such a host asks its
 // neighbours whether it knows all hosts of its devices. Each asks its own controller, and passes on a bad answer.
-// A host that is shut out would hear of no successor, so it gets a bad answer for all of its devices.
+// One that hears no neighbour either loses its lease (agent/device_lease.h).
 //
 //   host ──question──► neighbour ──► controller
 //        ◄──────────── neighbour ◄── the devices that have a further host, if there are any

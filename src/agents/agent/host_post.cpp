@@ -63,12 +63,7 @@ void HostPost::send(const protocol::HostWord& word, std::uint8_t keep_alive_dscp
 std::optional<protocol::HostWord> HostPost::open(std::string_view from, std::string_view datagram) const try {
   auto word = Decoder(datagram.substr(header_of_words().size())).get<protocol::HostWord>();
   const auto address = addresses_.find(word.from);
-  if (address != addresses_.end()) return address->second == from ? std::optional(std::move(word)) : std::nullopt;
-  // A neighbour may have become a host while this agent had no controller.
-  const protocol::Contact far = ways_.contact_of(word.from);
-  const bool is_known_host = std::ranges::count(routes_, word.from, &protocol::HostRoute::far) > 0;
-  if (is_known_host || far.is_revoked || far.address.empty() || far.address != from) return std::nullopt;
-  return word;
+  return address != addresses_.end() && address->second == from ? std::optional(std::move(word)) : std::nullopt;
 } catch (const DecodeError&) {
   return std::nullopt;
 }

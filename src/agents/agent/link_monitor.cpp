@@ -243,6 +243,15 @@ void LinkMonitor::judge(const Moment& now) {
   }
 }
 
+std::optional<Micros> LinkMonitor::last_heard_local() const {
+  std::optional<Micros> last;
+  for (const PortIndex port : active_) {
+    const std::optional<LinkSession>& session = sessions_[port];
+    if (session && !session->is_inner()) last = std::max(last.value_or(-kNever), session->last_worked());
+  }
+  return last;
+}
+
 absl::flat_hash_map<NodeIndex, LinkMonitor::Hearing> LinkMonitor::hearing_by_node(const Moment& now) const {
   absl::flat_hash_map<NodeIndex, Hearing> all;
   for (PortIndex port = 0; port < ports_.size(); ++port) {

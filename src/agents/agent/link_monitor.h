@@ -87,6 +87,9 @@ class LinkMonitor {
   [[nodiscard]] std::vector<std::pair<std::string, protocol::LinkReport>> measurements(
       const dataplane::Moment& now) const;
 
+  // When a link to another agent last worked both ways, by the local clock. Nothing if there is no such link.
+  [[nodiscard]] std::optional<Micros> last_heard_local() const;
+
   // The sum of what each neighbour's clock is certain to be ahead by.
   [[nodiscard]] Micros neighbours_lead_us(const dataplane::Moment& now) const;
 

@@ -90,6 +90,10 @@ class LinkSession {
 
   // When anything last came from the other end, by the local clock.
   [[nodiscard]] Micros last_arrival() const { return std::max(arrived_local_, pulses_.last_arrival()); }
+  // When the link last worked both ways, by the local clock. Long ago while it does not.
+  [[nodiscard]] Micros last_worked() const {
+    return state_ == protocol::LinkState::starting || state_ == protocol::LinkState::silent ? -kNever : worked_local_;
+  }
   // A gap allows real frames two pulses' time, since a far end may have to tell of a silence. This end's own witness
   // needs only one. Never if it hears no pulses.
   [[nodiscard]] Micros must_tell_by(const MonitorSettings& settings) const {

@@ -62,7 +62,7 @@ void log_silence(const carrier::Silence& silence) {
   if (!silence.is_silent) return log(Level::info, "device_served_again", {{"device", silence.device}});
   log(Level::warning, "device_not_served",
       {{"device", silence.device},
-       {"cause", "neither a controller nor its other host answers, so that host may have taken it over"}});
+       {"cause", "no controller answers, and another agent may have taken it over"}});
 }
 
 class AgentProcess {

@@ -109,8 +109,6 @@ class Carrier::Parts {
 };
 
 void Carrier::Parts::set_time(Micros now) {
-  const Micros long_ago = now - micros(timers::kLongStall);
-  if (now_.local < long_ago && next_step() < long_ago) stints_.note_long_stall(now);
   table_.now = {now, now + table_.clock.offset_us};
   stints_.note_time(now_);
   outlets_.note_time(now_);

@@ -215,17 +215,6 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
   const Pair pair(word.to, word.from);
   const auto is_usable = [&](const protocol::EndNews& news) { return is_sound(news, now.plant); };
   if (!is_instant(word.began_us) || !std::ranges::all_of(word.news, is_usable)) return {};
-  // Only a device's hosts tell of its stints. So a later ledger than this agent's has given it a further one.
-  for (const protocol::EndNews& news : word.news) {
-    const auto known = ends_.find({news.chain, news.end});
-    const auto hosts = hosts_.find(news.end.device);
-    if (known == ends_.end() || hosts == hosts_.end() || news.version.ledger_us <= known->second.version.ledger_us ||
-        !has(hosts->second.own, word.to) || has(hosts->second.own, word.from) || has(hosts->second.far, word.from))
-      continue;
-    std::map<NodeIndex, Hosts> more = hosts_;
-    more.at(news.end.device).far.push_back(word.from);
-    set_hosts(std::move(more), now);
-  }
   const auto found = lines_.find(pair);
   if (found == lines_.end()) return {};
   Line& line = found->second;

@@ -359,6 +359,9 @@ void Outlets::hear(const protocol::Testimony& testimony, const Moment& now) {
 }
 
 void Outlets::set_service(const Service& service, const Moment& now) {
+  // A spare's process may have waited while the one before it still served, until that one's lease ran out.
+  if (service.is_served && !std::exchange(was_served_, true) && began_local_)
+    began_local_ = std::max(*began_local_, now.local - micros(timers::kFailAfter - timers::kLongStall));
   service_ = service;
   questions_.set_served(service.is_served, now.local);
   for (auto& [key, outlet] : outlets_) {

@@ -151,6 +151,7 @@ class Outlets {
   Report& report_;
   TellWitnesses tell_witnesses_;
   Service service_;
+  bool was_served_ = false;
   Questions questions_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before
   std::uint64_t tags_ = 0;

@@ -14,7 +14,7 @@ Micros SinkLeases::end_local(const Key& key, const Run& run) const {
 
 HostTime SinkLeases::grant(const Key& key, const attachment::Program& sink, Micros name_us,
                            const dataplane::Moment& now) {
-  if (!stints_.is_shared(key.second)) return host_time(kNever);
+  if (!stints_.is_hosted(key.second)) return host_time(kNever);
   const auto end_of_stint = [&](Micros at_us) {
     const auto window = stints_.window_of(key.first, {key.second}, at_us);
     return window ? window->until_us : -kNever;

@@ -13,21 +13,22 @@ constexpr Micros kLookEvery = micros(timers::kTimeToHear - timers::kUnsureAfter)
 
 void Stints::configure(const protocol::Slice& slice) {
   std::map<NodeIndex, HostPact::Hosts> by_device;
-  shared_devices_.clear();
+  hosted_devices_.clear();
   for (const auto& [device, node] : slice.nodes) {
     HostPact::Hosts hosts;
     // One agent may serve several of them.
     for (const NodeIndex host : node.hosts) (fabric_.node(host) != nullptr ? hosts.own : hosts.far).push_back(host);
     if (hosts.own.empty()) continue;
-    if (!hosts.far.empty()) shared_devices_.push_back(device);
+    hosted_devices_.push_back(device);
     by_device[device] = std::move(hosts);
   }
-  std::ranges::sort(shared_devices_);
+  std::ranges::sort(hosted_devices_);
   pact_.set_hosts(std::move(by_device), now_);
   if (!slice.nodes.empty()) reached_.open(slice.nodes.front().node.id, now_);
 }
 
 void Stints::set_clock(const SetClock& clock) {
+  lease_until_local_ = clock.serves_until;
   reached_.set_clock(clock, now_);
   if (clock.stepped) pact_.on_clock_step(now_);
 }
@@ -60,8 +61,8 @@ void Stints::report(Report& report) {
   pact_.speak(now_, report.host_words);
   if (now_.local < next_report_local_) return;
   next_report_local_ = now_.local + kLookEvery;
-  for (const NodeIndex device : shared_devices_) {
-    const bool is_silent = !pact_.empty() && !pact_.would_have_heard(device, now_.local);
+  for (const NodeIndex device : hosted_devices_) {
+    const bool is_silent = !pact_.empty() && (now_.local >= lease_until_local_ || !pact_.would_have_heard(device, now_.local));
     if (is_silent ? silent_devices_.insert(device).second : silent_devices_.erase(device) > 0) {
       report.silences.push_back({fabric_.node(device)->spec.id, is_silent});
       // It has yet to catch up, as after a stall.
@@ -72,9 +73,8 @@ void Stints::report(Report& report) {
 
 // The control side may have woken a little sooner.
 bool Stints::is_unsure_of(const std::string& chain, const HostedEnd& end) const {
+  if (now_.local >= lease_until_local_) return true;
   if (!pact_.empty() && !pact_.would_have_heard({chain, end}, now_.local)) return true;
-  if (informed_local_ < long_stall_local_ - kLookEvery && now_.local < long_stall_local_ + micros(timers::kTableWait))
-    return true;
   if (now_.local >= unsure_until_local_ || informed_local_ >= woke_local_ - kLookEvery) return false;
   const dataplane::SimulatedNode* node = fabric_.node(end.device);
   return node != nullptr && node->spec.hosts.size() > 1;
@@ -110,13 +110,13 @@ bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instanc
   return window && now_.plant - grace_us <= window->until_us && pact_.serve({chain, end}, instance, now_);
 }
 
-bool Stints::is_shared(NodeIndex device) const { return std::ranges::binary_search(shared_devices_, device); }
+bool Stints::is_hosted(NodeIndex device) const { return std::ranges::binary_search(hosted_devices_, device); }
 
 Micros Stints::alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const {
   const std::optional<Window> window = window_of(chain, end, name_us);
   if (!window) return -kNever;
   const HostPact::Key key(chain, end);
-  const Micros sure_local = pact_.sure_until(key);
+  const Micros sure_local = std::min(lease_until_local_, pact_.sure_until(key));
   if (window->until_us == kNever) return sure_local;
   return std::min(sure_local, std::max(window->until_us - now_.plant + now_.local, pact_.awaited_until(key, now_)));
 }

@@ -46,17 +46,15 @@ class Stints {
 
   // Call it whenever the clock has been read, and by `next_look`, which is local.
   void note_time(const dataplane::Moment& now);
-  // The carrier is so late that any of its devices may have got another host, or its clock has jumped.
-  void note_long_stall(Micros now_local) { long_stall_local_ = now_local; }
   void set_clock(const SetClock& clock);
   void set_service(const Service& service) { reached_.set_checked(service.is_served); }
   [[nodiscard]] Micros next_look() const;
   void note_informed(const Informed& order);
   // Adds the words for the other hosts that are due, and the devices for which this agent has fallen silent.
   void report(Report& report);
-  // The end of this agent's stint may be on its way, so the device has to wait. That is so while it cannot be sure that
-  // it would have heard (ends/host_pact.h). It is also so after a stall, until a controller has answered or as long
-  // again has passed, since that news may be waiting unread.
+  // Another agent may have the device, so it has to wait. That is so while this one lacks its lease
+  // (agent/device_lease.h), or cannot be sure that it would have heard of its stint's end (ends/host_pact.h). It is also
+  // so after a stall, until a controller has answered or as long again has passed, since that news may be waiting unread.
   [[nodiscard]] bool is_unsure_of(const std::string& chain, const HostedEnd& end) const;
 
   // None if the instance is another host's.
@@ -71,9 +69,8 @@ class Stints {
   void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
     if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
   }
-  // Whether the device has a host in another agent.
-  [[nodiscard]] bool is_shared(NodeIndex device) const;
-  // Until when no other host can serve a later instance than this one, as far as is known now.
+  [[nodiscard]] bool is_hosted(NodeIndex device) const;
+  // Until when no other agent can serve a later instance than this one, as far as is known now.
   [[nodiscard]] Micros alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const;
   // Where this agent last has to pass the end on, or -kNever.
   [[nodiscard]] Micros last_handover_us(const std::string& chain, const HostedEnd& end) const;
@@ -82,12 +79,12 @@ class Stints {
   const dataplane::Fabric& fabric_;
   HostPact pact_;
   TimeReached reached_;
-  std::vector<NodeIndex> shared_devices_;  // ascending; those that have a host in another agent
+  std::vector<NodeIndex> hosted_devices_;  // ascending
   std::set<NodeIndex> silent_devices_;
   Micros next_report_local_ = -kNever;  // of those
   dataplane::Moment now_{.local = kNever};
   Micros woke_local_ = -kNever;        // from its last stall
-  Micros long_stall_local_ = -kNever;  // when the last one ended
+  Micros lease_until_local_ = kNever;
   Micros unsure_until_local_ = -kNever;
   Micros informed_local_ = -kNever;
 };

@@ -247,23 +247,32 @@ void Feed::register_key(const Session& session, const ledger::Tables& tables) {
     log_.propose({ledger::Register{session.named, session.hello.address, session.key, true}}, {});
 }
 
-// A node's agent keeps it for as long as it is heard. One that has just died is heard too, so only later words count.
+// A node's agent keeps it for as long as a controller or a neighbour hears it, and until its lease on its devices has
+// run out (agent/device_lease.h).
 bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now) {
+  const bool is_new = !session.subscription->had_table;
   for (const NodeIndex node : session.named) {
-    const std::optional<PlantTime> word = listeners_.rival(node, session.hello);
-    if (!word) continue;
-    // After a plain restart the old process has hung up, and there is nothing to wait for.
-    const auto is_holder = [&](const auto& other) { return other.second.hello.address == tables.addresses[node]; };
-    if (!session.subscription->had_table && std::ranges::none_of(sessions_, is_holder)) continue;
+    const std::string& holder = tables.addresses[node];
+    const PlantTime spoke = listeners_.rival(node, session.hello).value_or(plant_time(-kNever));
+    // A process that has had a table may itself be the one that the neighbours hear.
+    const bool asks_neighbours = is_new && !holder.empty() && holder != session.hello.address;
+    const PlantTime heard = std::max(spoke, asks_neighbours ? listeners_.last_heard(node) : spoke);
+    // After a plain restart the old process has hung up and fallen silent at once, and there is nothing to wait for.
+    const auto is_holder = [&](const auto& other) { return other.second.hello.address == holder; };
+    if (is_new && heard - spoke < timers::kOverdueAfter && std::ranges::none_of(sessions_, is_holder)) continue;
+    // A process whose very socket another one has got cannot wake up again.
+    const bool has_its_socket = net::address_in(holder) == net::address_in(session.hello.address);
+    if (now - heard >= (has_its_socket ? timers::kOverdueAfter : timers::kFailAfter)) continue;
+    // One that has just died is heard too, until its neighbours have missed it. So only later words count.
     if (!session.waits_since) session.waits_since = now;
-    if (*word - *session.waits_since < timers::kOverdueAfter) {
+    if (heard - *session.waits_since < timers::kMostPatience + timers::kHeartbeatEvery) {
       admitting_.emplace_back(session.id, session.subscription->number);
       return true;
     }
     const std::string& id = plant_->nodes()[node].id;
     listeners_.second_agent(fmt::format("{} from {}", id, net::address_in(session.hello.address)));
     reject(session.id, fmt::format("the agent at {} serves node {}; stop that one first if this one is to replace it",
-                                   net::address_in(tables.addresses[node]), id));
+                                   net::address_in(holder), id));
     return true;
   }
   return false;

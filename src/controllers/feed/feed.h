@@ -29,7 +29,7 @@ class Feed {
     std::function<void(std::uint64_t boot, const std::vector<NodeIndex>& named, protocol::Tallies)> tallies;
     // Whether its path may have failed, though the ledger does not say so yet.
     std::function<bool(const Grant&)> doubts;
-    // The last word of another agent that is registered for the node, and is heard.
+    // The last word of another agent that is registered for the node, unless its lease has run out.
     std::function<std::optional<PlantTime>(NodeIndex, const protocol::Hello&)> rival = [](NodeIndex, const auto&) {
       return std::optional<PlantTime>();
     };
@@ -37,6 +37,8 @@ class Feed {
     std::function<void(const std::string& address, protocol::Misses)> misses = [](const auto&, const auto&) {};
     std::function<void(const protocol::Hello&)> before_heartbeat = [](const auto&) {};
     std::function<void(const protocol::Relayed&)> relayed = [](const auto&) {};
+    // When a neighbour last heard the node's agent (health/last_heard.h).
+    std::function<PlantTime(NodeIndex)> last_heard = [](NodeIndex) { return plant_time(-kNever); };
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
