@@ -51,4 +51,17 @@ An agent that was running when time went back used to save the earlier time over
 
 - A device's agent without a `--data-dir` has booted. It repeats what it served after the last time that others have saved. Nothing remembers that.
 - Agents ran for over ten minutes without controllers, and fewer than two with a disk call within 3 s of the first. One alone may not move plant time, and we do not stop a line for longer than that.
-- Two wall clocks that are ahead alike look just like a long outage.
+- Wall clocks that are all ahead alike look just like a long outage.
+
+## Two clocks that are ahead
+
+Two of three clocks came back two hours ahead, as if they kept local time. They bore each other out, and a change that was set for an hour later was made at once.
+
+The two readings cannot be told from two right clocks after a long outage, beside one that has stood still. But a change that comes late does less harm than one that comes early, and `status` names it as `off_time`.
+So while a change is timed, the controllers wait up to 10 s for every clock, and take the earliest reading that the disks do not disprove.
+
+**Not chosen.** Always taking the earliest would let one slow clock set plant time back, where a time that is ahead harms nothing.
+
+**Cost.** While a change is timed, one clock that has stood still makes it late by the outage. A cold start with a controller missing then takes 10 s longer.
+
+**Tests.** `WallClocks.N64*`, and the tester's script.

@@ -21,6 +21,14 @@ ledger::Tables logged() {
   return tables;
 }
 
+ledger::Tables with_timed_change() {
+  ledger::Tables tables = logged();
+  Chain chain{{testing::share(testing::chain_spec("c"))}};
+  chain.timed = std::make_shared<const Timed>(Timed{.at = {micros(30min), kLead + micros(30min)}});
+  tables.chains.push_back(std::make_shared<const Chain>(chain));
+  return tables;
+}
+
 // All processes have restarted. Returns the time at the start, by a controller whose own wall clock is right.
 PlantTime resumed(const std::vector<PlantTime>& others, std::optional<PlantTime> agents = std::nullopt) {
   WallClocks wall(0, 3, std::nullopt);
@@ -41,6 +49,36 @@ TEST(WallClocks, TellHowLongEverythingWasDownWhateverOneOfThemSays) {
   EXPECT_EQ(resumed({kTrue}), kTrue);
   for (const Duration error : {Duration(-24h), Duration(-3s), Duration(3s), Duration(24h)})
     EXPECT_EQ(resumed({kTrue, kTrue + error}), kTrue);
+}
+
+// Two clocks read `common`. The third controller is slow to start, and the agents have restarted too, or never call.
+PlantTime resumed_before_a_timed_change(PlantTime common, PlantTime third, bool do_agents_call) {
+  WallClocks wall(0, 3, std::nullopt);
+  wall.read(with_timed_change(), kLead + micros(common), kStart);
+  wall.hear(1, common, kStart);
+  PlantClock clock;
+  clock.note_reached(kTrue - 20s);
+  for (Duration after{}; !clock.read(kStart); after += 50ms) {
+    if (after >= 3s) wall.hear(2, third + after, kStart + after);
+    if (do_agents_call) clock.take_vote(1, std::nullopt, kStart + after);
+    clock.count_votes(1, kLogged, kStart + after, wall.reckon(kStart + after));
+    clock.lead(kLogged, kStart + after, wall.reckon(kStart + after));
+  }
+  return *clock.read(kStart);
+}
+
+TEST(WallClocks, N64TwoThatAreAheadAlikeMakeNoTimedChangeEarly) {
+  for (const bool do_agents_call : {true, false})
+    EXPECT_EQ(resumed_before_a_timed_change(kTrue + 2h, kTrue, do_agents_call), kTrue);
+}
+
+TEST(WallClocks, OneThatIsBehindTheSavedTimeHoldsNoTimedChangeUp) {
+  for (const bool do_agents_call : {true, false})
+    EXPECT_EQ(resumed_before_a_timed_change(kTrue + 2h, kTrue - 30s, do_agents_call), kTrue + 2h);
+}
+
+TEST(WallClocks, OneThatIsBehindSetsNothingBackWhileNoChangeIsTimed) {
+  EXPECT_EQ(resumed({kTrue + 2h, kTrue + 2h}), kTrue + 2h);
 }
 
 TEST(WallClocks, CountForNothingAloneOrAgainstAgentsThatKnowTheTime) {
@@ -113,11 +151,8 @@ TEST(WallClocks, ABackupHasTheMedianOfThemThoughTheLeadersIsWrong) {
 }
 
 TEST(WallClocks, OfAnEarlierReleasesLeaderMakeNoTimedChangeEarly) {
-  ledger::Tables tables = logged();
+  ledger::Tables tables = with_timed_change();
   tables.wall_us = 0;
-  Chain chain{{testing::share(testing::chain_spec("c"))}};
-  chain.timed = std::make_shared<const Timed>(Timed{.at = {micros(30min), kLead + micros(30min)}});
-  tables.chains.push_back(std::make_shared<const Chain>(chain));
   WallClocks wall(0, 1, std::nullopt);
   wall.read(tables, kLead + micros(kTrue), kStart);
   EXPECT_EQ(wall.reckon(kStart).time, kTrue);

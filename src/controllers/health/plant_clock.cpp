@@ -25,6 +25,12 @@ constexpr Duration kToSettle = 4 * timers::kDirectEvery;
 
 }  // namespace
 
+std::optional<PlantTime> Reckoning::time_past(PlantTime reached) const {
+  if (time < reached) return std::nullopt;
+  const auto first = std::ranges::lower_bound(earlier, reached);
+  return first != earlier.end() ? *first : time;
+}
+
 std::optional<PlantTime> PlantClock::read(HostTime now) const {
   return offset_us_ ? std::optional(plant_time(micros(now) + *offset_us_)) : std::nullopt;
 }
@@ -134,9 +140,10 @@ void PlantClock::lead(PlantTime logged, HostTime now, const Reckoning& wall) {
     source_ = TimeSource::log;
   }
   // Plant time never comes back, so a clock that nothing bears out waits until running agents would have called.
-  if (source_ == TimeSource::log && wall.time &&
+  const std::optional<PlantTime> by_wall = wall.time_past(std::max(logged, saved_.value_or(logged)));
+  if (source_ == TimeSource::log && by_wall &&
       (!wall.is_alone || (!closes_at_ && now - waiting_since_.value_or(now) >= kToCall)))
-    raise(micros(*wall.time) - micros(now));
+    raise(micros(*by_wall) - micros(now));
   raise(micros(logged) - micros(now));
 }
 
@@ -228,8 +235,8 @@ void PlantClock::count_votes(std::size_t agents, PlantTime logged, HostTime now,
     const std::vector<Micros> all = sorted_offsets(false);
     if (all.size() >= kQuorum) raise(all[all.size() - std::max(kQuorum, all.size() / 4)]);
     most_offset_us_ = *offset_us_ + micros(kAgreement);
-  } else if (wall.time >= reached) {
-    raise(micros(*wall.time) - micros(now));
+  } else if (const std::optional<PlantTime> by_wall = wall.time_past(reached)) {
+    raise(micros(*by_wall) - micros(now));
     most_offset_us_ = *offset_us_ + micros(kAgreement);
   } else {
     raise(micros(reached) - micros(now));

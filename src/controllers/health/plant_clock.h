@@ -23,6 +23,12 @@ struct Reckoning {
   std::optional<PlantTime> time;
   bool is_awaited = false;  // more of them are about to be heard
   bool is_alone = false;    // the plant has one controller, so no other clock bears it out
+  // What the clocks say that are well behind `time`, ascending. They are listed only while a change is timed.
+  std::vector<PlantTime> earlier;
+
+  // The time to go on from, unless the disks have been past it. Clocks can be ahead alike, as when they keep local
+  // time, and no change must be made early. So the earliest reading holds that the disks do not disprove.
+  [[nodiscard]] std::optional<PlantTime> time_past(PlantTime reached) const;
 };
 
 // A controller's plant time, as an offset from the host's monotonic clock. Followers go by the leader's.

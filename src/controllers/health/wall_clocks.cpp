@@ -29,6 +29,7 @@ std::optional<Micros> lead_in(const ledger::Tables& tables) {
 void WallClocks::read(const ledger::Tables& tables, Micros wall_us, HostTime now) {
   if (read_at_) return;
   read_at_ = now;
+  tables.chains.for_each([this](const ChainPtr& chain) { has_timed_change_ |= chain && chain->timed; });
   // A memory by which it is earlier than the log is of another cluster, which a restore has replaced.
   const bool remembers = lead_us_ && wall_us - *lead_us_ > tables.time_us - micros(timers::kLease);
   if (const auto lead_us = remembers ? lead_us_ : lead_in(tables)) hear(self_, plant_time(wall_us - *lead_us), now);
@@ -52,9 +53,12 @@ Reckoning WallClocks::reckon(HostTime now) const {
   }
   std::ranges::sort(known, std::greater());
   const auto pair = std::ranges::adjacent_find(known, [](Micros a, Micros b) { return a - b <= kMostDisagreement; });
-  const Duration patience = !known.empty() && pair == known.end() ? kToLoad : timers::kOverdueAfter;
+  const bool needs_all = !known.empty() && (pair == known.end() || has_timed_change_);
+  const Duration patience = needs_all ? kToLoad : timers::kOverdueAfter;
   Reckoning reckoning{.is_awaited = read_at_ && known.size() < offsets_.size() && now - *read_at_ < patience};
   if (pair != known.end()) reckoning.time = plant_time(micros(now) + pair[1]);
+  for (auto one = known.rbegin(); has_timed_change_ && pair != known.end() && *one < pair[1] - kMostDisagreement; ++one)
+    reckoning.earlier.push_back(plant_time(micros(now) + *one));
   reckoning.is_alone = offsets_.size() == 1;
   if (reckoning.is_alone) reckoning.time = own(now);
   return reckoning;

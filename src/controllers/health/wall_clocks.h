@@ -39,6 +39,7 @@ class WallClocks {
   std::optional<Micros> lead_us_;
   std::vector<std::optional<Micros>> offsets_;  // from the host's clock, by member
   std::optional<HostTime> read_at_;
+  bool has_timed_change_ = false;
 };
 
 // For a backup. The ledger's wall time is its leader's alone, and every controller that is restored will go by it.
