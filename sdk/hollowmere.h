@@ -100,6 +100,8 @@ enum { HM_MAPS_ALL = 2 };
 /* As the `length` of `ready`: its `number` is the offset of the monotonic clock in the program's time namespace. The
  * agent gives and takes all times by the program's clock. */
 enum { HM_STATES_OFFSET = 1 };
+/* As the `outcome` of `ready`: it hands out no result whose lease has ended. A device with several hosts needs that. */
+enum { HM_MINDS_LEASES = 1 };
 /* A node's socket is programs/ID.sock, with %2F for each slash. A file's name has at most 255 bytes, so ".more/"
  * follows each HM_LONGEST_NAME_PART bytes of a longer one. */
 enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
@@ -400,7 +402,7 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
     close(files[i]);
   }
   if (self->memory[0] && self->memory[1]) {
-    struct hm_answer_record ready = {HM_READY, 0, (uint64_t)self->clock_offset_us, 0};
+    struct hm_answer_record ready = {HM_READY, HM_MINDS_LEASES, (uint64_t)self->clock_offset_us, 0};
     if (self->clock_offset_us != INT64_MIN) ready.length = HM_STATES_OFFSET;
     self->problem[0] = 0;
     if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);

@@ -32,7 +32,7 @@ _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
 _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
-_STATES_OFFSET = 1
+_STATES_OFFSET = _MINDS_LEASES = 1
 _DETAILS = 2 if struct.calcsize("P") >= 8 else 1  # 2 asks for more memory than a 32-bit process can map
 _ADD_SEALS, _SEAL_FUTURE_WRITE, _DONT_DUMP = 1033, 16, 16  # not every build of Python names them
 _RETRY_S = 0.05
@@ -206,10 +206,11 @@ def _record_in(data: bytes) -> _Record:
 def _ready_record() -> bytes:
     """Tells the agent how far a time namespace shifts this process's monotonic clock."""
     if not os.access("/proc/self/timens_offsets", os.R_OK):
-        return _READY_RECORD.pack(_READY, 0, 0, 0)
+        return _READY_RECORD.pack(_READY, _MINDS_LEASES, 0, 0)
     with open("/proc/self/timens_offsets") as file:
         _, seconds, nanoseconds = file.readline().split()
-    return _READY_RECORD.pack(_READY, 0, int(seconds) * 10**6 + int(nanoseconds) // 1000, _STATES_OFFSET)
+    offset_us = int(seconds) * 10**6 + int(nanoseconds) // 1000
+    return _READY_RECORD.pack(_READY, _MINDS_LEASES, offset_us, _STATES_OFFSET)
 
 
 def _map(file: int, protection: int) -> memoryview:

@@ -18,3 +18,8 @@
 **Cost.** One field in the hosts' words. A slow program delays its successor's first results.
 
 **The rest.** A `late` that the former program read after the deadline could still follow the next host's results. Each word now has [a lease](../sink-leases.md), and the SDK leaves it out once that has ended. `test_the_former_hosts_program_hears_nothing_once_the_next_has_begun` failed before that. `SinkLease.*` and `Attached.N1871*` test the parts.
+
+**Older SDKs.** A sink that was built with the SDK of 0.5.0 knows no leases, and still spoke after its successor in a plain drain. N1894 and N1923 were left open for the same reason.
+A device with several hosts now refuses such a sink, and drops one when it gets a second host (`Attached.N1871ASinkThatMindsNoLeases*`).
+The SDK of 0.6.0 has leases but does not say so. It shows itself by stating its clock's offset, so a sink is refused only if it could have read that and has not. On a kernel without time namespaces all are let in.
+Handing such a sink one word at a time would have refused nobody. But it leaves one stale word, and starves a program that polls.

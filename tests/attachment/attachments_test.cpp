@@ -281,6 +281,54 @@ TEST_F(Attached, AProgramSeesOnlyItsOwnDataAndCannotChangeItsInput) {
   EXPECT_EQ(text(other.memory[0], 1 << 16).find("secret"), std::string_view::npos);
 }
 
+TEST_F(Attached, N1871ASinkThatMindsNoLeasesServesNoDeviceWithSeveralHosts) {
+  const bool can_tell = access("/proc/self/timens_offsets", R_OK) == 0;
+  if (!can_tell) GTEST_SKIP() << "this kernel has no time namespaces";
+  const auto attach_by = [this](const hm_answer_record& ready) -> hm_program& {
+    hm_program& sink = open(kSink);
+    hm_turn turn;
+    EXPECT_EQ(hm_next(&sink, &turn, 0), 0);
+    for (int step = 0; step < 2; ++step) poll(1ms);
+    std::array<char, CMSG_SPACE(2 * sizeof(int))> rights{};
+    msghdr welcome{.msg_control = rights.data(), .msg_controllen = rights.size()};
+    EXPECT_GE(recvmsg(sink.socket, &welcome, 0), 0);
+    std::array<int, 2> files{};
+    memcpy(files.data(), CMSG_DATA(CMSG_FIRSTHDR(&welcome)), sizeof files);
+    EXPECT_EQ(fcntl(files[1], F_ADD_SEALS, F_SEAL_FUTURE_WRITE), 0);
+    std::ranges::for_each(files, close);
+    EXPECT_GT(send(sink.socket, &ready, sizeof ready, 0), 0);
+    poll(1ms);
+    return sink;
+  };
+  const auto set_hosts = [this](bool are_several) {
+    agent->set_nodes({kSink.node}, are_several ? SharedDevices{{kSink.node, true}} : SharedDevices{});
+  };
+  const hm_answer_record of_0_5{HM_READY};
+  attach_by(of_0_5);
+  EXPECT_EQ(agent->ready(kSink), 1);
+  set_hosts(true);
+  EXPECT_EQ(agent->ready(kSink), 0);
+  attach_by(of_0_5);
+  EXPECT_EQ(agent->ready(kSink), 0);
+  for (const hm_answer_record ready :
+       {hm_answer_record{HM_READY, 0, 0, HM_STATES_OFFSET}, {HM_READY, HM_MINDS_LEASES}}) {
+    hm_program& sink = attach_by(ready);
+    EXPECT_EQ(agent->ready(kSink), 1);
+    hm_close(&sink);
+    poll(1ms);
+  }
+}
+
+TEST_F(Attached, N2303TheLinkOfADeviceLeadsToItsFirstHostWhicheverStartsLast) {
+  Attachments second(Settings{folder / "programs/second"});
+  second.set_nodes({"early"}, {{"early", false}});
+  EXPECT_EQ(std::filesystem::read_symlink(folder / "programs/early.sock"), "second");
+  agent->set_nodes({"early", "late"}, {{"early", true}, {"late", true}});
+  second.set_nodes({"early", "late"}, {{"early", false}, {"late", false}});
+  for (const char* name : {"programs/early.sock", "programs/late.sock"})
+    EXPECT_EQ(std::filesystem::read_symlink(folder / name), "agent");
+}
+
 TEST_F(Attached, RubbishEndsOnlyItsOwnConnection) {
   hm_program& other = attach(kOther);
   const hm_answer_record unasked{HM_DONE, 0, 99, 0};

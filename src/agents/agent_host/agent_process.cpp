@@ -61,8 +61,7 @@ agent::Settings completed(const AgentOptions& options, const std::string& addres
 void log_silence(const carrier::Silence& silence) {
   if (!silence.is_silent) return log(Level::info, "device_served_again", {{"device", silence.device}});
   log(Level::warning, "device_not_served",
-      {{"device", silence.device},
-       {"cause", "no controller answers, and another agent may have taken it over"}});
+      {{"device", silence.device}, {"cause", "no controller answers, and another agent may have taken it over"}});
 }
 
 class AgentProcess {

@@ -51,12 +51,16 @@ void move_to(std::vector<Item>& all, std::vector<Item>& more) {
   more.clear();
 }
 
-std::vector<std::string> nodes_with_programs(const protocol::Slice& slice) {
+void offer_nodes(attachment::Attachments& programs, const protocol::Slice& slice) {
   std::vector<std::string> nodes;
-  for (const auto& hosted : slice.nodes) {
-    if (hosted.node.kind != NodeKind::network_switch) nodes.push_back(hosted.node.id);
+  attachment::SharedDevices shared;
+  for (const auto& [index, node] : slice.nodes) {
+    if (node.kind != NodeKind::network_switch) nodes.push_back(node.id);
+    if (node.hosts.size() < 2) continue;
+    shared[node.id] =
+        std::ranges::any_of(slice.nodes, [first = node.hosts.front()](const auto& own) { return own.index == first; });
   }
-  return nodes;
+  programs.set_nodes(nodes, shared);
 }
 
 struct Mailbox {
@@ -181,7 +185,7 @@ class Runner final : private carrier::Host, private carrier::Network {
         if (!here.contains(port.node == port.link.a ? port.link.b : port.link.a)) contacts.push_back(port.far_address);
       }
       socket_.set_neighbours(contacts);
-      if (programs_ != nullptr) programs_->set_nodes(nodes_with_programs(*slice));
+      if (programs_ != nullptr) offer_nodes(*programs_, *slice);
     }
     carrier_.obey(orders_.front(), monotonic_now());
     orders_.pop_front();
@@ -294,7 +298,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   // Keeps an order that is no reason to start the thread.
   bool put_by(carrier::Order& order) {
     if (auto* slice = std::get_if<protocol::Slice>(&order)) {
-      if (programs_) programs_->set_nodes(nodes_with_programs(*slice));
+      if (programs_) offer_nodes(*programs_, *slice);
       slice_ = std::move(*slice);
     } else if (const auto* clock = std::get_if<carrier::SetClock>(&order)) {
       clock_ = *clock;

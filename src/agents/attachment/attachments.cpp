@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 #include <algorithm>
 #include <array>
 #include <deque>
@@ -53,6 +54,16 @@ Duration clock_lead_of(int socket, const Ready& ready) {
   return Duration(hm_clock_offset_us_(file.c_str(), own_us) - own_us);
 }
 
+// The SDK of 0.6.0 minds leases, but shows that only by stating its clock's offset, where it can read that.
+bool ignores_leases(int socket, const Ready& ready) {
+  if (ready.minds_leases || access("/proc/self/timens_offsets", R_OK) != 0) return false;
+  std::ifstream mounts(fmt::format("/proc/{}/mounts", peer_of(socket).pid));
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.find(" /proc proc ") != std::string::npos) return true;
+  }
+  return !mounts.is_open();
+}
+
 // By default Linux stops a core's real-time tasks, the agent's among them, once they have used 950 ms of a second.
 bool may_be_throttled(pid_t process) {
   const int policy = process == 0 ? SCHED_OTHER : sched_getscheduler(process) & ~SCHED_RESET_ON_FORK;
@@ -86,13 +97,19 @@ class Attachments::State {
     CHECK(watch(EPOLL_CTL_ADD, copier_.descriptor(), EPOLLIN));
   }
 
-  void set_nodes(const std::vector<std::string>& nodes) {
-    listener_.set_nodes(nodes);
-    std::vector<int> homeless;
+  void set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared) {
+    shared_ = shared;
+    listener_.set_nodes(nodes, shared);
+    std::vector<std::pair<int, const char*>> leaving;
     for (const auto& [socket, connection] : connections_) {
-      if (connection.entry && !listener_.has((*connection.entry)->first.node)) homeless.push_back(socket);
+      if (!connection.entry) continue;
+      if (!listener_.has((*connection.entry)->first.node)) {
+        leaving.emplace_back(socket, kNotHere);
+      } else if (could_follow_its_successor(connection)) {
+        leaving.emplace_back(socket, kNeedsLeases);
+      }
     }
-    for (const int socket : homeless) drop(socket, kNotHere);
+    for (const auto& [socket, why] : leaving) drop(socket, why);
   }
 
   // Answers are read first, so that an agent which woke late does not blame a program that was on time.
@@ -170,13 +187,21 @@ class Attachments::State {
  private:
   static constexpr const char* kNotHere = "this agent does not serve that node now";
   static constexpr const char* kNoFiles = "the agent is near its limit on open files (ulimit -n, or LimitNOFILE=)";
+  static constexpr const char* kNeedsLeases =
+      "this device has several hosts, so its sink needs the SDK of release 0.6.0 or later; build it again";
 
   struct Connection {
     Descriptor socket;
     std::optional<Entries::iterator> entry;
     ExitWatch process;
     HostTime welcomed{};
+    bool ignores_leases = false;
   };
+
+  // Results cannot be taken back out of a socket, so only the program can keep from acting on them after a handover.
+  [[nodiscard]] bool could_follow_its_successor(const Connection& connection) const {
+    return connection.ignores_leases && shared_.contains((*connection.entry)->first.node);
+  }
 
   [[nodiscard]] bool watch(int operation, int socket, std::uint32_t what) const {
     epoll_event event{.events = what, .data = {.u64 = static_cast<std::uint64_t>(socket)}};
@@ -248,12 +273,15 @@ class Attachments::State {
     if ((greeting != nullptr) == connection.entry.has_value()) throw InputError("`attach` comes first, and only once");
     if (greeting != nullptr) return attach(connection, *greeting, now);
     Crew& crew = *(*connection.entry)->second.crew;
-    const auto* answer = std::get_if<Answer>(&request);
-    answer != nullptr ? crew.on_answer(socket, crew.by_own_clock(socket, *answer), now)
-                      : crew.on_ready(socket, clock_lead_of(socket, std::get<Ready>(request)), now);
-    if (const auto room = answer == nullptr ? rooms_.find((*connection.entry)->first) : rooms_.end();
-        room != rooms_.end())
-      crew.fetch_pages(room->second);
+    if (const auto* ready = std::get_if<Ready>(&request)) {
+      connection.ignores_leases = (*connection.entry)->first.role == Role::sink && ignores_leases(socket, *ready);
+      if (could_follow_its_successor(connection)) throw InputError(kNeedsLeases);
+      crew.on_ready(socket, clock_lead_of(socket, *ready), now);
+      if (const auto room = rooms_.find((*connection.entry)->first); room != rooms_.end())
+        crew.fetch_pages(room->second);
+    } else {
+      crew.on_answer(socket, crew.by_own_clock(socket, std::get<Answer>(request)), now);
+    }
     settle(*connection.entry);
   }
 
@@ -323,6 +351,7 @@ class Attachments::State {
   std::map<Program, Room> rooms_;
   InheritingMutex waiting_rooms_mutex_;
   std::map<Program, Crew::WaitingRoom> waiting_rooms_;
+  SharedDevices shared_;
   absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
   std::array<epoll_event, 2 * kMostProcesses + kMostStrangers + 2> readable_{};
@@ -334,7 +363,10 @@ class Attachments::State {
 Attachments::Attachments(const Settings& settings) : state_(std::make_unique<State>(settings)) {}
 Attachments::~Attachments() = default;
 
-void Attachments::set_nodes(const std::vector<std::string>& nodes) { state_->set_nodes(nodes); }
+void Attachments::set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared) {
+  state_->set_nodes(nodes, shared);
+}
+
 int Attachments::descriptor() const { return state_->epoll.get(); }
 HostTime Attachments::next_poll() const { return state_->next_poll(); }
 

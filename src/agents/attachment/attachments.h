@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -154,6 +155,9 @@ struct Settings {
   std::size_t copiers = 0;  // threads that copy large frames into programs' memory; with none, the caller does
 };
 
+// The devices that have several hosts, and whether this agent is the first of those.
+using SharedDevices = std::map<std::string, bool>;
+
 // For one thread. No call waits for a program, and nothing that a program does makes one throw.
 class Attachments {
  public:
@@ -163,7 +167,8 @@ class Attachments {
 
   // The edge nodes and devices that programs may attach to. Each gets a link to the socket, beside it and under its own
   // name. Programs on other nodes are dropped, and try again by themselves.
-  void set_nodes(const std::vector<std::string>& nodes);
+  // So are the sinks of a shared device that mind no leases.
+  void set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared = {});
 
   // Call poll() when this descriptor is readable, and at next_poll() at the latest.
   [[nodiscard]] int descriptor() const;

@@ -93,32 +93,38 @@ Descriptor Listener::accept() const {
   return Descriptor(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
-void Listener::set_nodes(const std::vector<std::string>& nodes) {
-  std::vector<std::string> fresh;
-  std::ranges::copy_if(nodes, std::back_inserter(fresh), [this](const std::string& node) { return !has(node); });
+void Listener::set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared) {
+  std::vector<std::pair<std::string, bool>> fresh;
+  for (const std::string& node : nodes) {
+    if (!has(node)) fresh.emplace_back(node, shared.contains(node) && !shared.at(node));
+  }
   nodes_ = {nodes.begin(), nodes.end()};
   if (fresh.size() <= kMostLinksAtOnce) {
-    for (const std::string& node : fresh) link(node);
+    for (const auto& [node, gives_way] : fresh) link(node, gives_way);
     return;
   }
   std::erase_if(linking_, [](const auto& job) { return job.wait_for(Duration()) == std::future_status::ready; });
   linking_.push_back(std::async(std::launch::async, [this, fresh = std::move(fresh)] {
     const sched_param ordinary{};  // the caller may have real-time priority
     pthread_setschedparam(pthread_self(), SCHED_OTHER, &ordinary);
-    for (const std::string& node : fresh) link(node);
+    for (const auto& [node, gives_way] : fresh) link(node, gives_way);
   }));
 }
 
-void Listener::link(const std::string& node) const {
+void Listener::link(const std::string& node, bool gives_way) const {
   std::array<char, HM_SOCKET_NAME_BYTES> relative{};
   hm_socket_name_(node.substr(0, HM_TEXT_BYTES - 1).c_str(), relative.data());
   const fs::path name = path_.parent_path() / relative.data();
   const fs::path target = path_.lexically_relative(name.parent_path());
   std::error_code error;
   if (name == path_ || fs::read_symlink(name, error) == target) return;
-  if (fs::is_symlink(name, error)) fs::remove(name, error);
   if (target.has_parent_path()) make_folders(name.parent_path(), error);
-  fs::create_symlink(target, name, error);
+  // Another host of the device may make its link between the two steps.
+  for (int tries = 0; tries == 0 || (tries < 3 && error == std::errc::file_exists); ++tries) {
+    if (gives_way && fs::is_socket(name, error)) return;
+    if (fs::is_symlink(name, error) && !(gives_way && fs::exists(name, error))) fs::remove(name, error);
+    fs::create_symlink(target, name, error);
+  }
   if (error) log(Level::warning, "no_link_to_socket", {{"node", node}, {"cause", error.message()}});
 }
 

@@ -21,12 +21,12 @@ class Listener {
   [[nodiscard]] Descriptor accept() const;
 
   // The link of a node that has left stays, since its new agent may have replaced it already. Very many new
-  // ones are made in the background.
-  void set_nodes(const std::vector<std::string>& nodes);
+  // ones are made in the background. Where a device's hosts share the folder, its link leads to the first.
+  void set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared);
   [[nodiscard]] bool has(const std::string& node) const { return nodes_.contains(node); }
 
  private:
-  void link(const std::string& node) const;
+  void link(const std::string& node, bool gives_way) const;
 
   std::filesystem::path path_;
   Descriptor socket_;

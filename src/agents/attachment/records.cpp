@@ -66,10 +66,11 @@ Attach read_attach(const hm_attach_record& record) {
 }
 
 Ready read_ready(const hm_answer_record& record) {
-  if (record.length != HM_STATES_OFFSET) return {};
+  if (record.length != HM_STATES_OFFSET) return {.minds_leases = record.outcome == HM_MINDS_LEASES};
   const auto offset_us = static_cast<Micros>(record.number);
   if (offset_us < -kMostClockOffset || offset_us > kMostClockOffset) throw InputError("its clock is out of range");
-  return {offset_us};
+  // The offset came into the SDK with the leases.
+  return {offset_us, true};
 }
 
 Answer read_answer(const hm_long_answer_record& whole) {

@@ -20,6 +20,7 @@ struct Attach {
 
 struct Ready {
   std::optional<Micros> clock_offset_us;  // of its time namespace
+  bool minds_leases = false;
 };
 
 struct Answer {
