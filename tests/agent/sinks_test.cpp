@@ -31,6 +31,32 @@ TEST(AdoptedSink, ItsCyclesAreCountedOnlyFromItsArrival) {
   EXPECT_EQ(counted.cycles(), 100);
 }
 
+// A retire was cancelled, and the source went on. A move then brings the sink to a host that had none of those frames.
+TEST(UnbrokenInterlude, N2304IsDueOnlyAtTheHostThatHadTheSink) {
+  constexpr Micros kPeriod = 10 * kMillisecond;
+  const Interlude interlude{kSecond, kSecond + 4 * kPeriod, 1, true};
+  protocol::HoldingView holding;
+  holding.generation = 1;
+  holding.spec = share(chain_spec("c"));
+  holding.grant = grant_on(kEdgeA);
+  holding.has_skipped_pause = true;
+  for (const bool had_sink : {true, false}) {
+    Sinks sinks;
+    sinks.keep_only({}, 0, 0);
+    if (had_sink) {
+      sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond - kPeriod}}, 0);
+      sinks.arrive({1, 0}, kSecond - kPeriod, protocol::Fate::on_time, kSecond);
+      sinks.end({"c", 1, kSecond});
+    }
+    sinks.expect(holding, 0, interlude.until_us);
+    sinks.note_interlude(holding, interlude);
+    sinks.count_interludes(3 * kSecond);
+    Delivery all;
+    for (const Delivery& row : sinks.tallies(3 * kSecond, kNever)) all.add(row);
+    EXPECT_EQ(all.lost > 0, had_sink);
+  }
+}
+
 TEST(ALinesSinks, EachHasARowOfItsOwn) {
   constexpr Micros kPeriod = 10 * kMillisecond;
   Sinks sinks;

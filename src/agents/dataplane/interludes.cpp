@@ -12,7 +12,11 @@ void Sinks::note_interlude(const protocol::HoldingView& holding, const Interlude
   for (const Duty& terms : duties_of(duty_of(*holding.spec, holding.generation, interlude.from_us))) {
     const auto found = accounts_.find({holding.generation, terms.index.value_or(0)});
     if (found == accounts_.end()) continue;
-    if (holding.has_skipped_pause) {
+    // A later grant may bring the sink to this host, which had none of those cycles.
+    const auto& logs = found->second.logs;
+    const bool had_sink =
+        found->second.counted_until_us != -kNever || (!logs.empty() && logs.front().from_us() <= interlude.from_us);
+    if (holding.has_skipped_pause && had_sink) {
       // The chain may have been retired since, and its source then goes on only until that.
       const Micros stop_us = holding.phase == Phase::draining ? holding.stop_us : kNever;
       found->second.unbroken_until_us =
