@@ -2,9 +2,9 @@
 
 [Stints](../stints.md) has the design. The tests are in `tests/simulation`.
 
-**N1260, open.** A sink passes to another host at the named instant, also if the camera's agent has not heard of it. The frames then reach the old host, which is silent, and the new one calls them lost.
+**N1260, mended for drains.** A sink passes to another host at the named instant, also if the camera's agent has not heard of it. The frames then reach the old host, which is silent, and the new one calls them lost.
 Before, the PLC heard both. An agent without controllers follows its neighbours, but took a migration's held grant for that of a new camera, and so stopped altogether. That part is mended (`UnheardDrain.ReachesTheCamerasHostThroughItsNeighbours`).
-The rest has no test, and would need the instant to wait for the source's confirmation.
+In a drain [the former host now keeps the sink](../late-handovers.md) for those frames.
 
 **N1261, mended.** This is the half of N1251 in which a PLC heard nothing of 14 frames. It had no host. A timed change had aborted an open change, whose way back lay after the timed instant.
 The old spec was then repaired, and the sink's agent took that grant's term to end the timed spec's. From then on it passed results on, but told of no missing frame.

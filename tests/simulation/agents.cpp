@@ -142,6 +142,19 @@ void Agents::hear(Host& host, Member member, const std::string& frame) {
   require_whole_table(world_, controllers_.record(), host.node, *host.core);
 }
 
+void Agents::hear_late(Host& host, Member member, const std::string& frame) {
+  std::string answers;
+  std::string news;
+  for (Decoder decoder(frame); !decoder.done();) {
+    const auto message = decoder.get<protocol::ToAgent>();
+    (std::holds_alternative<protocol::Ack>(message) ? answers : news) += encode(message);
+  }
+  hear(host, member, answers);
+  world_.after(host.news_delay_us, [this, &host, member, news] {
+    host.process.give([this, &host, member, news] { hear(host, member, news); });
+  });
+}
+
 void Agents::tell_of_network(Host& host, const agent::Fault& fault) {
   host.network_faults.push_back(fault);
   host.process.give([&host, fault] { host.core->on_fault(fault, host.process.now()); });
@@ -155,7 +168,7 @@ void Agents::connect(Host& host, Member member) {
         if (held.expired()) return;
         host.process.give([this, &host, member, held, frame] {
           if (held.expired()) return;
-          if (frame) return hear(host, member, *frame);
+          if (frame) return host.news_delay_us > 0 ? hear_late(host, member, *frame) : hear(host, member, *frame);
           host.core->on_controller_closed(member, host.process.now());
         });
       });

@@ -29,8 +29,9 @@ class Agents {
     std::vector<std::tuple<std::size_t, Micros, std::string>> socket;  // datagrams that wait: from whom, since when
     std::vector<agent::Fault> network_faults;
     std::optional<Member> known_controllers;  // the first so many, from its next start on
+    Micros news_delay_us = 0;  // what a controller sends it waits for so long, but for the answers to its heartbeats
     bool has_disk = false;
-    bool has_rival = false;  // another machine claims its node, so a controller may reject it
+    bool has_rival = false;                       // another machine claims its node, so a controller may reject it
     std::optional<protocol::TimeMark> time_mark;  // on that disk
     Micros clock_offset_us = 0;
     Micros clock_set_at = -kNever;  // when a controller last moved its plant time by more than the network explains
@@ -73,6 +74,7 @@ class Agents {
  private:
   void turn(std::size_t number);
   void hear(Host& host, Member member, const std::string& frame);
+  void hear_late(Host& host, Member member, const std::string& frame);
   void connect(Host& host, Member member);
   template <class Arrive>
   void carry(std::size_t from, const std::string& to, Arrive arrive);

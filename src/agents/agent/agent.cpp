@@ -12,6 +12,7 @@
 #include "agent/device_lease.h"
 #include "agent/device_watch.h"
 #include "agent/fold.h"
+#include "agent/handovers.h"
 #include "agent/hearsay.h"
 #include "agent/host_checks.h"
 #include "agent/host_post.h"
@@ -112,7 +113,10 @@ class Agent::Parts final : private dataplane::Listener {
   void on_datagram(std::string_view from, std::string_view bytes, Micros waited_us) {
     if (HostChecks::is_check(bytes)) return on_host_check(from, bytes);
     if (!HostPost::is_word(bytes)) return dataplane.on_datagram(from, bytes, now_, waited_us);
-    if (auto word = host_post_.open(from, bytes)) dataplane.give(std::move(*word));
+    std::optional<protocol::HostWord> word = host_post_.open(from, bytes);
+    if (!word) return;
+    handovers_.follow(*word, now_);
+    dataplane.give(std::move(*word));
   }
 
   void on_fault(const Fault& fault) {
@@ -137,6 +141,7 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void on_carrier(const carrier::Report& report) {
+    for (const protocol::HostWord& word : report.host_words) handovers_.follow(word, now_);
     dataplane.count(last_stretch_.add(report.outcomes, now_), now_);
     for (const auto& [drop, cycle_us] : report.drops) dataplane.drops().add(drop, cycle_us);
     for (const auto& [chain, release_us, node, stage, came_us] : report.late_answers) {
@@ -255,12 +260,13 @@ class Agent::Parts final : private dataplane::Listener {
     if (notices.is_learning() || (serving() && dataplane.is_in_round())) return now_.local - set_back_us_;
     const Micros for_links =
         serving() ? std::min({probe.next_poll(), monitor.next_look(), monitor.next_pulse(), next_defect_}) : kNever;
-    return std::min({next_tick_, micros(session.next_poll()), for_links}) - set_back_us_;
+    return std::min({next_tick_, micros(session.next_poll()), for_links, handovers_.next_poll(now_.local)}) -
+           set_back_us_;
   }
 
   [[nodiscard]] bool listens() const {
     return probe.expects_probe() || monitor.awaits_keep_alive(now_.local) || dataplane.has_long_paths() ||
-           dataplane.protects_real_frames();
+           dataplane.protects_real_frames() || grants.awaits_handover();
   }
 
   [[nodiscard]] Counters counters() const {
@@ -394,8 +400,8 @@ class Agent::Parts final : private dataplane::Listener {
   }
 
   void tell_time(bool stepped) {
-    dataplane.set_clock(
-        {now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_, marks_.reached_us(time()), lease_.until_local() - set_back_us_});
+    dataplane.set_clock({now_.plant - now_.local + set_back_us_, stepped, serving(), cluster_,
+                         marks_.reached_us(time()), lease_.until_local() - set_back_us_});
   }
 
   [[nodiscard]] TimeMarks::Time time() const { return {cluster_, session.era(), now_.plant}; }
@@ -631,6 +637,9 @@ class Agent::Parts final : private dataplane::Listener {
 
   void take(const protocol::SetStints& news) {
     check_stints(news);
+    for (const Stint& stint : news.stints) {
+      if (stint.after_us != 0) handovers_.expect(stint, now_);
+    }
     set_stints(news);
   }
 
@@ -676,6 +685,7 @@ class Agent::Parts final : private dataplane::Listener {
   ReportRelay relay_;
   ShutOut shut_out_;
   DeviceLease lease_;
+  Handovers handovers_{grants, dataplane};
   HostPost host_post_{ways};
   HostChecks host_checks_{ways};
   Micros restore_is_news_until_ = -kNever;  // to a carrier that starts with the first attached chain

@@ -125,6 +125,7 @@ void GrantTable::index(const Entry& entry, bool is_present) {
   const Spec& spec = *holding.spec;
   if (!spec.attached && !protocol::carries_frames(spec.id, traffic_)) return;
   if (spec.attached) {
+    if (holding.is_held && !entry.hosts.empty()) held_for_hosts_ += is_present ? 1 : -1;
     Entries& entries = attached_[holding.grant->chain];
     is_present ? void(entries.emplace(holding.id, &entry)) : void(entries.erase(holding.id));
     if (entries.empty()) attached_.erase(holding.grant->chain);
@@ -230,6 +231,22 @@ void GrantTable::withdraw(GrantId grant, const Moment& now) {
   reordered_.push_back(entry.holding.spec->id);
 }
 
+void GrantTable::take_over(const std::string& chain, Micros from_us, Micros decided_us, const Moment& now) {
+  const auto found = ordered_.find(chain);
+  const auto awaits_it = [&](const Entry* entry) {
+    const protocol::HoldingView& holding = entry->holding;
+    return holding.is_held && !holding.is_candidate && holding.phase != Phase::draining && !entry->is_withdrawn &&
+           entry->at_us < decided_us && entry->at_us < from_us;
+  };
+  if (found == ordered_.end() || !std::ranges::all_of(found->second, awaits_it)) return;
+  for (const auto entries = found->second; const Entry* entry : entries) {
+    protocol::Install begun = *entry;
+    begun.holding.is_held = false;
+    begun.holding.from_us = from_us;
+    install(std::move(begun), now);
+  }
+}
+
 // Most simulated grants never have a term, and cost nothing here.
 void GrantTable::note_order(Entry& entry) {
   const protocol::HoldingView& holding = entry.holding;
@@ -277,9 +294,11 @@ void GrantTable::follow_order(const std::string& chain, const Moment& now) {
   absl::InlinedVector<OrderedGrant, 4> grants;
   for (const Entry* entry : entries) {
     const auto is_here = [this](const protocol::Branch& branch) { return has_node(branch.host); };
+    const auto is_hosted = [](const protocol::Branch& branch) { return branch.host != branch.source; };
     const auto differs = [&](const Entry* other) { return differ_in_a_host(*entry, *other); };
     grants.push_back({&entry->holding, entry->ordered, entry->term, entry->pause_us,
-                      std::ranges::all_of(entry->branches, is_here), std::ranges::any_of(entries, differs)});
+                      std::ranges::all_of(entry->branches, is_here), std::ranges::any_of(entries, differs),
+                      std::ranges::any_of(entry->branches, is_hosted)});
   }
   follow_order_at(now.plant, grants);
   for (std::size_t index = 0; index < entries.size(); ++index) {

@@ -67,6 +67,9 @@ class GrantTable {
   // A neighbour says that it has been removed, so its sources stop. Its sinks keep their frames' counts until a
   // controller has told them what was due.
   void withdraw(GrantId grant, const dataplane::Moment& now);
+  // A camera's former host says that the ledger of `decided_us` gives it to this one from that instant on. The grants
+  // that are held here for that begin then, however late the controller's own news comes.
+  void take_over(const std::string& chain, Micros from_us, Micros decided_us, const dataplane::Moment& now);
   void on_clock_step(const dataplane::Moment& now);
   // Call it after each batch of changes, in which a source or a program may have passed from one grant to another.
   void end_batch(const dataplane::Moment& now);
@@ -85,6 +88,8 @@ class GrantTable {
   [[nodiscard]] bool has_aborted_turns(const std::string& chain, Micros now_us) const;
   // Of those whose source is in this agent.
   [[nodiscard]] bool has_held_grant_unknown_to_neighbours(const std::string& chain) const;
+  // Whether an attached grant through a device's host is held, so that a handover may come at any time.
+  [[nodiscard]] bool awaits_handover() const { return held_for_hosts_ > 0; }
   // Whether any of its sources is here.
   [[nodiscard]] bool is_source(const Entry& entry) const;
   [[nodiscard]] bool has_node(NodeIndex node) const { return nodes_.contains(node); }
@@ -129,6 +134,7 @@ class GrantTable {
   std::vector<std::string> reordered_;               // those chains whose order has changed since the last batch
   absl::flat_hash_map<std::string, Micros> doubts_;  // by chain: the local time at which the doubt ends
   std::vector<GrantId> doubted_;
+  std::int64_t held_for_hosts_ = 0;
 };
 
 }  // namespace hollowmere::agent

@@ -1,6 +1,7 @@
 #include "agent/source_order.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "protocol/grants.h"
 
@@ -86,6 +87,22 @@ const OrderedGrant* forerunner_of(const OrderedGrant& grant, std::span<const Ord
   return found != all.end() ? &*found : nullptr;
 }
 
+// Where a grant begins that takes a device from another host within its version, or nothing if it does not. If the old
+// grant has its source here too, it may end late. A camera's former host tells this one's carrier how far it has gone
+// (ends/host_pact.h).
+std::optional<Micros> start_after_handover(const OrderedGrant& grant, std::span<const OrderedGrant> all,
+                                           Micros now_us) {
+  const Micros named_us = grant.ordered.from_us;
+  bool is_alone = true;
+  for (const OrderedGrant& old : all) {
+    if (!has_begun(old, now_us)) continue;
+    is_alone = false;
+    if (old.holding->generation == grant.holding->generation && drains(old) && old.ordered.until_us == named_us)
+      return std::max(named_us, old.kept.until_us);
+  }
+  return is_alone && grant.has_hosted_source && !grant.holding->is_candidate ? std::optional(named_us) : std::nullopt;
+}
+
 // Where a version begins that has not. That can put off the end of the version before it.
 Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros now_us) {
   const Micros named_us = grant.ordered.from_us;
@@ -100,6 +117,7 @@ Micros find_start(const OrderedGrant& grant, std::span<OrderedGrant> all, Micros
   if (last == nullptr) {
     // The old version is due until a new source begins, so that source must say if it has begun late.
     if (!grant.holding->spec->attached) return grant.holding->is_candidate ? std::max(named_us, now_us) : named_us;
+    if (const std::optional<Micros> start_us = start_after_handover(grant, all, now_us)) return *start_us;
     // Its first turn is a whole one, unless the chain is without frames until then.
     const Micros fixed_us = fixed_until(grant, now_us);
     const bool is_awaited = has_other_version || !grant.holding->is_unconfirmed;

@@ -33,6 +33,7 @@ struct OrderedGrant {
   Micros pause_us = kNever;
   bool has_all_sources = true;  // in this agent
   bool changes_a_host = false;  // of a device, against another of these grants
+  bool has_hosted_source = false;
 };
 
 // Brings the terms up to date with the holdings. The grants are those of one chain with a source in this agent.

@@ -52,6 +52,9 @@ class MixedDataplane final : public dataplane::SimulatedDataplane {
   [[nodiscard]] std::vector<Order> take_orders() { return std::exchange(orders_, {}); }
   void count(const std::vector<Outcome>& outcomes, const Moment& now);
   void note_stall(Micros from_us, const Moment& now) { sinks().note_stall(from_us, now.plant); }
+  void put_off_duty(dataplane::Sinks::ChainAtSink place, Micros until_us, bool is_next_host, const Moment& now) {
+    sinks().put_off(place, until_us, is_next_host, now.plant);
+  }
   void note(const PortUse& use, const Moment& now);
   // A real frame cannot be switched to its fallback after the event, so then no notice may wait for a tick.
   [[nodiscard]] bool protects_real_frames() const { return protected_ > 0; }

@@ -157,6 +157,15 @@ void CycleLog::end_unless_served(Micros until_us, Micros at_us) {
   end_before(std::max(ended_by(until_us), end_ - static_cast<std::int64_t>(sum_before(end_).gap_cycles())));
 }
 
+void CycleLog::prolong(Micros until_us) {
+  if (ended()) end_ = std::max(end_, ended_by(until_us));
+}
+
+void CycleLog::leave_out_before(Micros from_us) {
+  if (from_us > duty_.from_us && !ended() && recent_.empty() && runs_.empty() && told_before_ <= base_)
+    base_ = std::max(base_, ended_by(from_us - 1) + 1);
+}
+
 void CycleLog::rewind(Micros to_us) {
   told_before_ = std::min(told_before_, ended_by(to_us));
   if (ended_by(to_us) >= base_) return;

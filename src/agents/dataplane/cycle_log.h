@@ -42,6 +42,10 @@ class CycleLog {
   // It ends at `until_us`, unless good periods show that it went on. Then it ends with the last of those before
   // `at_us`.
   void end_unless_served(Micros until_us, Micros at_us);
+  // If it has ended sooner, the periods that end by then were due after all.
+  void prolong(Micros until_us);
+  // Another host counts the periods that begin before then, unless this log has had news of any, or has told of one.
+  void leave_out_before(Micros from_us);
   // The periods that do not end by then will come again, so they are open to news once more.
   void rewind(Micros to_us);
   [[nodiscard]] bool ended() const { return end_ != kNever; }

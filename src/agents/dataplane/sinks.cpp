@@ -27,6 +27,11 @@ std::vector<Sinks::Key> keys_where(const Table& accounts, Test test) {
 
 Micros start_of(const CycleLog& log) { return log.duty().from_us; }
 
+Micros release_from(const CycleLog& log, Micros at_us) {
+  const Cycles cycles(log.duty());
+  return at_us == -kNever ? at_us : cycles.first_release(cycles.phase_of(start_of(log)), at_us);
+}
+
 // The end of the period of an account's own last frame. Its log may go on with a successor's frames, but after a
 // restore that one counts them itself.
 Micros own_frames_until(const auto& account, const CycleLog& log) {
@@ -206,6 +211,7 @@ void Sinks::open(Account& account, const Duty& duty, Micros now) {
   const auto later = std::ranges::upper_bound(account.logs, duty.from_us, {}, start_of);
   if (later != account.logs.begin() && !std::prev(later)->ended()) std::prev(later)->end_unknown(duty.from_us, false);
   CycleLog& log = *account.logs.emplace(later, duty, account.watched_from_us);
+  log.leave_out_before(account.left_until_us);
   if (account.came_running && account.watched_from_us <= watching_since_) log.join(watching_since_);
   account.record_arrivals(account, log, now);
   for (const Key& key : account.peers) {
@@ -219,14 +225,35 @@ void Sinks::end(const protocol::EndDuty& message) {
     const auto found = accounts_.find({message.generation, sink});
     if (found == accounts_.end()) continue;
     found->second.is_in_doubt = false;
+    found->second.has_passed_on = message.passes_on;
     // An unbroken interlude leads up to the next duty, and is cut short if that ends before it has begun.
     if (Micros& unbroken_until_us = found->second.unbroken_until_us; message.from_us >= unbroken_until_us)
       unbroken_until_us = std::min(unbroken_until_us, message.until_us);
     for (CycleLog& log : found->second.logs) {
       const Micros served_us = std::min(restored_us_, own_frames_until(found->second, log));
+      const Micros kept_us = message.passes_on ? release_from(log, found->second.kept_until_us) : -kNever;
       // A restored ledger may make a timed change that had been cancelled, and date it before the restore.
       if (start_of(log) <= message.from_us)
-        log.end_unless_served(std::max(message.until_us, vouched_before_restore_us_), served_us);
+        log.end_unless_served(std::max({message.until_us, vouched_before_restore_us_, kept_us}), served_us);
+    }
+  }
+}
+
+void Sinks::put_off(ChainAtSink place, Micros until_us, bool is_next_host, Micros now) {
+  const auto keys = by_place_.find(place);
+  if (keys == by_place_.end()) return;
+  for (const Key& key : keys->second) {
+    Account& account = accounts_.at(key);
+    Micros& known_us = is_next_host ? account.left_until_us : account.kept_until_us;
+    if (until_us <= known_us) continue;
+    known_us = until_us;
+    if (account.logs.empty()) continue;
+    CycleLog& log = account.logs.back();
+    if (is_next_host) {
+      log.leave_out_before(until_us);
+    } else if (account.has_passed_on) {
+      log.prolong(release_from(log, until_us));
+      account.record_arrivals(account, log, now);
     }
   }
 }

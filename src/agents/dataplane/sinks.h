@@ -24,6 +24,7 @@ namespace hollowmere::dataplane {
 class Sinks {
  public:
   using Key = std::pair<Revision, std::size_t>;  // a generation, and the index of one of its sinks
+  using ChainAtSink = std::pair<ChainKey, NodeIndex>;
 
   // A change of the plant has brought the node here from another process, which has counted its cycles until now.
   void adopt(NodeIndex node, Micros now);
@@ -43,6 +44,8 @@ class Sinks {
   // Before a table's duties.
   void set_epoch(std::uint64_t epoch, Micros now);
   void end(const protocol::EndDuty& message);
+  // A hosted sink passes to its next host later than the duties say. The former one counts the cycles until then.
+  void put_off(ChainAtSink place, Micros until_us, bool is_next_host, Micros now);
   // Ends every duty but these, which are in force.
   void keep_only(const std::vector<protocol::BeginDuty>& duties, Micros at_us, Micros now);
   // The periods that a step of the clock skips never took place. Those that it repeats count once, since a clock that
@@ -66,8 +69,6 @@ class Sinks {
     protocol::Fate fate;
   };
 
-  using ChainAtSink = std::pair<ChainKey, NodeIndex>;
-
   // One generation at one sink.
   struct Account {
     std::uint32_t grants = 0;
@@ -86,10 +87,13 @@ class Sinks {
     Micros interlude_until_us = -kNever;  // of the last that it has been told of
     Micros unbroken_until_us = -kNever;   // of the last in which each of its cycles is due
     Micros unbroken_phase_us = 0;
+    Micros kept_until_us = -kNever;  // the last instants to which this host has put a handover off, and another one has
+    Micros left_until_us = -kNever;
     // Its frames are sent in place of the other versions', and not beside them as in a simulated move that overlaps.
     bool takes_turns = false;
-    bool is_in_doubt = false;   // a new epoch or table has not spoken of its last duty
-    bool came_running = false;  // one of its grants had started when this sink heard of it
+    bool has_passed_on = false;  // its last duty to end has gone to another host
+    bool is_in_doubt = false;    // a new epoch or table has not spoken of its last duty
+    bool came_running = false;   // one of its grants had started when this sink heard of it
 
     // Null unless it has a duty that has not ended.
     CycleLog* open_log() { return logs.empty() || logs.back().ended() ? nullptr : &logs.back(); }

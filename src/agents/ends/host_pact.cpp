@@ -115,6 +115,7 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
     const protocol::StintsVersion version{news.at_us, news.revision};
     End& end = ends_[key];
     end.forget_local = kNever;
+    end.own_revision = news.revision;
     const Micros since_local = news.is_next ? end.awaits_since_local : kNever;
     // Another host may have told of a later ledger than this agent's controller has.
     if (version >= end.version) adopt(key, version, std::move(stints), now, since_local);
@@ -146,8 +147,53 @@ void HostPact::infer(const Key& key, Micros from_us, Micros until_us, Micros aft
       until_us != kNever && last != nullptr && last->from_us != until_us && !is_own(*last))
     stints.push_back({key.second, last->host, until_us});
   std::ranges::sort(stints, {}, &Stint::from_us);
-  if (stints == end.stints) return;
-  adopt(key, {end.version.ledger_us, end.version.revision, end.version.inferences + 1, boot_}, std::move(stints), now);
+  if (stints != end.stints) adopt_own(key, std::move(stints), now);
+}
+
+void HostPact::adopt_own(const Key& key, std::vector<Stint> stints, const Moment& now) {
+  const protocol::StintsVersion last = ends_.at(key).version;
+  adopt(key, {last.ledger_us, last.revision, last.inferences + 1, boot_}, std::move(stints), now);
+}
+
+const Stint* HostPact::successor_in(const End& end) const {
+  const std::vector<Stint>& stints = end.stints;
+  return stints.size() >= 2 && is_own(stints[stints.size() - 2]) && !is_own(stints.back()) ? &stints.back() : nullptr;
+}
+
+void HostPact::put_off(const Key& key, Micros until_us, Micros after_us, const Moment& now) {
+  const auto found = ends_.find(key);
+  const Stint* next = found != ends_.end() ? successor_in(found->second) : nullptr;
+  if (next == nullptr || next->from_us >= until_us) return;
+  End& end = found->second;
+  if (end.served_by_others.name_us > end.served.name_us) return;
+  std::tie(end.kept_until_us, end.kept_after_us) = std::tie(until_us, after_us);
+  std::vector<Stint> stints = end.stints;
+  stints.back().after_us = std::max(after_us, next->after_us + until_us - next->from_us);
+  stints.back().from_us = until_us;
+  adopt_own(key, std::move(stints), now);
+}
+
+void HostPact::keep_sinks(const std::string& chain, const Moment& now) {
+  const auto own = std::ranges::subrange(ends_.lower_bound({chain, {}}), ends_.lower_bound({chain + '\0', {}}));
+  Micros until_us = -kNever;
+  for (const auto& [key, end] : own) {
+    const Stint* next = key.second.is_source ? successor_in(end) : nullptr;
+    if (next != nullptr && next->from_us <= end.served.name_us) until_us = std::max(until_us, end.served.end_us);
+  }
+  for (const auto& [key, end] : own) {
+    if (!key.second.is_source) put_off(key, std::max(until_us, end.kept_until_us), end.kept_after_us, now);
+  }
+}
+
+bool HostPact::has_passed_on(const Key& key, Micros name_us) const {
+  const auto found = ends_.find(key);
+  const Stint* next = found != ends_.end() ? successor_in(found->second) : nullptr;
+  return next != nullptr && next->from_us <= name_us;
+}
+
+bool HostPact::is_ahead_of_controller(const Key& key) const {
+  const auto found = ends_.find(key);
+  return found != ends_.end() && found->second.version.revision > found->second.own_revision;
 }
 
 // Returns whether the stints have changed.
@@ -375,6 +421,8 @@ void HostPact::note_time(const Moment& now) {
 void HostPact::on_clock_step(const Moment& now) {
   for (auto& [key, end] : ends_) {
     if (end.version.ledger_us > now.plant) end.version = {};
+    end.kept_until_us = -kNever;
+    end.kept_after_us = 0;
     for (Instance* served : {&end.served, &end.served_by_others}) {
       if (is_far_ahead(*served, now.plant)) *served = {};
     }

@@ -61,6 +61,13 @@ class HostPact {
   void set(const protocol::SetStints& news, const Moment& now);
   // Gives this agent the instances from `from_us` until `until_us`, as a later ledger must have done.
   void infer(const Key& key, Micros from_us, Micros until_us, Micros after_us, const Moment& now);
+  // Keeps the instances before `until_us` for this agent, if it is the last to pass the end on and its successor has
+  // not begun. That one then waits until `after_us`, at least.
+  void put_off(const Key& key, Micros until_us, Micros after_us, const Moment& now);
+  // Call it when the chain's stints have changed. If this agent has heard so late that it has given a camera turns of
+  // the next host, their results come by its own grant, so it keeps its sinks for them. And a later ledger's list knows
+  // nothing of what has been put off.
+  void keep_sinks(const std::string& chain, const Moment& now);
   // The caller has checked who sent it. Returns the chains whose stints have changed.
   std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
   // The sink's program has yet to take results of a stint that ends, which are good until then. With 0 it has none.
@@ -74,6 +81,10 @@ class HostPact {
   [[nodiscard]] bool empty() const { return ends_.empty(); }
   [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
   [[nodiscard]] bool is_own(const Stint& stint) const;
+  // Another host has told of a later ledger than this agent's controller has.
+  [[nodiscard]] bool is_ahead_of_controller(const Key& key) const;
+  // Whether put_off could still give this agent that instance.
+  [[nodiscard]] bool has_passed_on(const Key& key, Micros name_us) const;
   // The first rule, for any chain of the device that awaits no repair, and for one end.
   [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const {
     return now_local < answered_until(device, informed_local_);
@@ -105,6 +116,9 @@ class HostPact {
   };
   struct End {
     protocol::StintsVersion version;
+    Micros kept_until_us = -kNever;  // these two are of the last call of put_off
+    Micros kept_after_us = 0;
+    Revision own_revision = 0;  // of the last list from a controller
     std::vector<Stint> stints;
     std::vector<Ousted> ousted;
     Instance served;
@@ -144,6 +158,9 @@ class HostPact {
   // From `warned_local` on, the ledger without these stints has only been one that awaits the repair.
   bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,
              Micros warned_local = kNever);
+  void adopt_own(const Key& key, std::vector<Stint> stints, const Moment& now);
+  // The stint that follows this agent's last one, if that is the last of all. Otherwise null.
+  [[nodiscard]] const Stint* successor_in(const End& end) const;
   [[nodiscard]] Micros restore_settles_local() const;
   [[nodiscard]] static Micros silent_by(const Line& line, Micros decided_local);
   static void tell(Line& line, const Key& key);

@@ -183,6 +183,7 @@ void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   Outlet& outlet = outlet_of({begin.chain, begin.duty.sink});
   outlet.forecast.begin(begin);
   outlet.may_be_replaced = false;
+  outlet.passes_on = 0;
   wake(outlet, now.plant);
 }
 
@@ -190,6 +191,7 @@ void Outlets::end(const protocol::EndDuty& end, const Moment& now) {
   for (auto found = outlets_.lower_bound({end.chain, 0}); found != outlets_.end() && found->first.first == end.chain;
        ++found) {
     found->second.forecast.end(end, now.plant);
+    found->second.passes_on = end.passes_on ? end.generation : 0;
     wake(found->second, now.plant);
   }
 }
@@ -238,11 +240,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                               label.taken_us + deadline_us};
   if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
-  if (found != outlets_.end() && !window_of(found->second, frame.name_us)) {
-    if (!flow.holding.is_held || !brings_its_stints(flow.holding)) return;
-    // Its source has heard of an instant that this agent has not.
-    stints_.infer(flow.holding.spec->id, {flow.path[place]}, frame.name_us, frame.name_us + 1, deadline_us);
-  }
+  if (found != outlets_.end() && !claim(found->second, flow, frame, message.is_alive())) return;
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
   if (message.is_alive() && (found == outlets_.end() ||
                              (is_cut_off(flow.holding, frame.name_us) && found->second.forecast.has_ended(generation))))
@@ -436,14 +434,45 @@ std::optional<Stints::Window> Outlets::window_of(const Outlet& outlet, Micros na
   return stints_.window_of(outlet.key->first, {outlet.key->second}, name_us);
 }
 
-// Another host's frame is not waited for.
+// A drain sends each frame by one grant, and a repair by both. Which of the two it is, only a controller's news tells.
+bool Outlets::may_be_only_copy(const Outlet& outlet, const Flow& flow) const {
+  const protocol::HoldingView& holding = flow.holding;
+  if (holding.phase == Phase::draining)
+    return outlet.passes_on == holding.generation && holding.until_us == holding.stop_us;
+  return service_.is_served && stints_.is_ahead_of_controller(outlet.key->first, {outlet.key->second});
+}
+
+// A source may change hosts sooner or later than this agent expects, and the sink goes with the frames. Returns whether
+// this frame is this agent's to tell of.
+bool Outlets::claim(const Outlet& outlet, const Flow& flow, const Forecast::Frame& frame, bool is_alive) {
+  if (window_of(outlet, frame.name_us)) return true;
+  const auto& [chain, sink] = *outlet.key;
+  if (flow.holding.is_held) {
+    if (!brings_its_stints(flow.holding)) return false;
+    // Only the first frame of a row has to wait for the former host's last.
+    const Micros before_us = Cycles(flow).after(frame.name_us, -1);
+    const Micros from_us =
+        outlet.givers.contains(frame.grant) && window_of(outlet, before_us) ? before_us : frame.name_us;
+    stints_.infer(chain, {sink}, from_us, frame.name_us + 1, frame.deadline_us - frame.name_us);
+    return true;
+  }
+  if (is_alive && may_be_only_copy(outlet, flow)) stints_.keep_sink(chain, sink, frame, frame.deadline_us);
+  return window_of(outlet, frame.name_us).has_value();
+}
+
+// Another host's frame is not waited for, unless this one may yet keep the sink for it.
 Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const {
   Next next = next_word(outlet, from_us);
   if (!next.missing && outlet.waiting.empty()) return next;
   const Micros name_us = next.missing ? next.missing->name_us : outlet.waiting.begin()->first;
   const std::optional<Stints::Window> window = window_of(outlet, name_us);
-  next.at_us =
-      window ? std::min(std::max(next.at_us, window->from_us), window->until_us) : std::min(next.at_us, name_us);
+  if (!window && !stints_.has_passed_on(outlet.key->first, {outlet.key->second}, name_us))
+    next.at_us = std::min(next.at_us, name_us);
+  if (!window) return next;
+  // The host before may yet get a stint's first frame, a cycle after its last one, and would then keep the sink for it.
+  if (next.missing && next.missing->start_us <= window->first_us && window->from_us != -kNever)
+    next.at_us = std::max(next.at_us, std::min(window->from_us + next.missing->period_us, next.missing->deadline_us));
+  next.at_us = std::max(window->from_us, std::min(next.at_us, window->until_us));
   return next;
 }
 

@@ -104,6 +104,7 @@ class Outlets {
     Forecast forecast;
     Forecast::Frame last;        // that was told
     Revision serving = 0;        // the generation of the last result
+    Revision passes_on = 0;      // the generation whose duty has gone to another host
     std::uint64_t last_tag = 0;  // of that result
     Forecast::Frame last_result;
     // By name.
@@ -136,6 +137,8 @@ class Outlets {
   ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
   [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, Micros name_us) const;
+  [[nodiscard]] bool may_be_only_copy(const Outlet& outlet, const Flow& flow) const;
+  bool claim(const Outlet& outlet, const Flow& flow, const Forecast::Frame& frame, bool is_alive);
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
   bool tell_of_backlog(const Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);

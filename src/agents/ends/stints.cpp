@@ -33,6 +33,21 @@ void Stints::set_clock(const SetClock& clock) {
   if (clock.stepped) pact_.on_clock_step(now_);
 }
 
+void Stints::set(const protocol::SetStints& news) {
+  pact_.set(news, now_);
+  pact_.keep_sinks(news.chain, now_);
+}
+
+std::vector<std::string> Stints::hear(const protocol::HostWord& word) {
+  std::vector<std::string> chains = pact_.hear(word, now_);
+  for (const std::string& chain : chains) pact_.keep_sinks(chain, now_);
+  return chains;
+}
+
+void Stints::keep_sink(const std::string& chain, NodeIndex sink, const Instance& instance, Micros deadline_us) {
+  pact_.put_off({chain, {sink}}, instance.end_us, deadline_us - micros(timers::kSwitchMargin), now_);
+}
+
 void Stints::infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us,
                    Micros deadline_us) {
   const Micros after_us = deadline_us != 0 ? from_us + deadline_us - micros(timers::kSwitchMargin) : 0;
@@ -62,7 +77,8 @@ void Stints::report(Report& report) {
   if (now_.local < next_report_local_) return;
   next_report_local_ = now_.local + kLookEvery;
   for (const NodeIndex device : hosted_devices_) {
-    const bool is_silent = !pact_.empty() && (now_.local >= lease_until_local_ || !pact_.would_have_heard(device, now_.local));
+    const bool is_silent =
+        !pact_.empty() && (now_.local >= lease_until_local_ || !pact_.would_have_heard(device, now_.local));
     if (is_silent ? silent_devices_.insert(device).second : silent_devices_.erase(device) > 0) {
       report.silences.push_back({fabric_.node(device)->spec.id, is_silent});
       // It has yet to catch up, as after a stall.
@@ -91,6 +107,7 @@ std::optional<Stints::Window> Stints::window_of(const std::string& chain, const 
   const auto first = std::find_if_not(std::make_reverse_iterator(later), stints.rend(), is_own).base();
   if (first != stints.begin() && first->after_us != 0) window.from_us = begin_after(fabric_.timing(), first->after_us);
   const bool has_predecessor = first != stints.begin();
+  if (has_predecessor) window.first_us = first->from_us;
   if (pact_.is_contested(key, name_us, now_.local) || (has_predecessor && pact_.is_behind_backlog(key, now_)))
     window.from_us = std::max(window.from_us, now_.plant + kRetryAfter);
   const auto next = std::find_if_not(later, stints.end(), is_own);

@@ -29,20 +29,31 @@ class Stints {
   struct Window {
     Micros from_us = -kNever;
     Micros until_us = kNever;
+    Micros first_us = -kNever;  // where the stint begins, if it follows another host's
   };
 
   Stints(const dataplane::Fabric& fabric, Host& host, std::uint64_t boot)
       : fabric_(fabric), pact_(boot), reached_(host) {}
 
   void configure(const protocol::Slice& slice);
-  void set(const protocol::SetStints& news) { pact_.set(news, now_); }
+  void set(const protocol::SetStints& news);
   void note_restore() { pact_.note_restore(now_); }
   // Returns the chains whose stints have changed.
-  std::vector<std::string> hear(const protocol::HostWord& word) { return pact_.hear(word, now_); }
+  std::vector<std::string> hear(const protocol::HostWord& word);
   // This agent has learned from a neighbour or from a frame that one of its grants has the end for that time. The
   // ledger has then given it the stint too, in news that has yet to come. The host before is taken to need nearly as
   // long as this one may: the deadline of a sink, or 0 for a source.
   void infer(const std::string& chain, const HostedEnd& end, Micros from_us, Micros until_us, Micros deadline_us);
+  // A result has come by this agent's grant after the sink was to pass on, since its source has heard late. The next
+  // host has no frame for that cycle, so this one keeps the sink for it.
+  void keep_sink(const std::string& chain, NodeIndex sink, const Instance& instance, Micros deadline_us);
+  // These two as in HostPact.
+  [[nodiscard]] bool has_passed_on(const std::string& chain, const HostedEnd& end, Micros name_us) const {
+    return pact_.has_passed_on({chain, end}, name_us);
+  }
+  [[nodiscard]] bool is_ahead_of_controller(const std::string& chain, const HostedEnd& end) const {
+    return pact_.is_ahead_of_controller({chain, end});
+  }
 
   // Call it whenever the clock has been read, and by `next_look`, which is local.
   void note_time(const dataplane::Moment& now);
@@ -53,8 +64,9 @@ class Stints {
   // Adds the words for the other hosts that are due, and the devices for which this agent has fallen silent.
   void report(Report& report);
   // Another agent may have the device, so it has to wait. That is so while this one lacks its lease
-  // (agent/device_lease.h), or cannot be sure that it would have heard of its stint's end (ends/host_pact.h). It is also
-  // so after a stall, until a controller has answered or as long again has passed, since that news may be waiting unread.
+  // (agent/device_lease.h), or cannot be sure that it would have heard of its stint's end (ends/host_pact.h). It is
+  // also so after a stall, until a controller has answered or as long again has passed, since that news may be waiting
+  // unread.
   [[nodiscard]] bool is_unsure_of(const std::string& chain, const HostedEnd& end) const;
 
   // None if the instance is another host's.
@@ -83,7 +95,7 @@ class Stints {
   std::set<NodeIndex> silent_devices_;
   Micros next_report_local_ = -kNever;  // of those
   dataplane::Moment now_{.local = kNever};
-  Micros woke_local_ = -kNever;        // from its last stall
+  Micros woke_local_ = -kNever;  // from its last stall
   Micros lease_until_local_ = kNever;
   Micros unsure_until_local_ = -kNever;
   Micros informed_local_ = -kNever;

@@ -18,9 +18,9 @@ namespace hollowmere::carrier {
 struct SetClock {
   Micros offset_us = 0;  // plant time less the host's monotonic clock
   bool stepped = false;
-  bool serving = false;       // false while the table may be too old to send by
-  std::uint64_t cluster = 0;  // whose time it is
-  Micros reached_us = 0;      // by an earlier process, as far as the disk tells (protocol::TimeMark)
+  bool serving = false;          // false while the table may be too old to send by
+  std::uint64_t cluster = 0;     // whose time it is
+  Micros reached_us = 0;         // by an earlier process, as far as the disk tells (protocol::TimeMark)
   Micros serves_until = kNever;  // by the host's clock; the end of its lease on its devices (agent/device_lease.h)
   bool operator==(const SetClock&) const = default;
 };

@@ -116,6 +116,9 @@ void note_stops(const Tables& tables, const ChainRecord& chain, Version& version
     if (holding.stopped_us != kNever || !has_confirmed(tables, chain, *holding.spec)) continue;
     // A real source may have had its turn already for the next release.
     holding.stopped_us = tables.time_us + (holding.spec->attached ? Cycles(*holding.spec).length_us() : 0);
+    // One that hears late of a handover keeps to whole cycles (agent/source_order.h).
+    if (holding.spec->attached && holding.phase == Phase::draining && holding.until_us == holding.stop_us)
+      holding.stopped_us = Cycles(*holding.spec).first_release(0, holding.stopped_us + micros(timers::kTick));
   }
   for (Holding& fallback : version.grants) {
     if (!fallback.grant->is_fallback() || fallback.phase != Phase::draining) continue;
