@@ -105,6 +105,21 @@ TEST_F(Succession, ASwitchIsNotConfirmedWhileTheLedgersTimeIsBehind) {
   EXPECT_EQ(chain()->duty->from_us, switched_us);
 }
 
+TEST_F(Succession, N2265TheOldGrantOutlastsALateSwitchThatIsConfirmedAfterTheCommit) {
+  const GrantId old = chain()->grants.front().id;
+  apply(request(put_on("c", kEdgeB, 5)));
+  apply({Started{"c", chain()->grants.front().id, ledger.tables().time_us}});
+  pass(100 * kMillisecond);
+  apply({Commit{chain()->immediate()->change}});
+  ASSERT_EQ(chain()->immediate(), nullptr);
+  const Micros switched_us = ledger.tables().time_us + 30 * kMillisecond;
+  apply({Confirm{"c", chain()->order, {kCamera}, switched_us}});
+  EXPECT_TRUE(chain()->unconfirmed.empty());
+  const auto holding = std::ranges::find(chain()->grants, old, &Holding::id);
+  ASSERT_NE(holding, chain()->grants.end());
+  EXPECT_EQ(drained_at(*holding), switched_us + holding->spec->deadline_us);
+}
+
 TEST_F(Succession, ASecondCopyDoesNotTakeOverWhileItsTwinsFallbackLoads) {
   Put put = from_the_other_camera(kEdgeB, 3);
   Spec spec = *put.spec;

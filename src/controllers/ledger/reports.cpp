@@ -8,6 +8,19 @@
 #include "ledger/roster.h"
 
 namespace hollowmere::ledger {
+namespace {
+
+// A change may be committed before its source has confirmed. If that has then switched late, it has gone on with the
+// former version's grants, whose room must last for those frames too.
+void drain_until_late_switch(Version& committed, Micros switched_us) {
+  for (Holding& old : committed.grants) {
+    if (old.phase == Phase::draining && old.generation < committed.generation && old.until_us == committed.from_us &&
+        old.until_us != 0 && old.stop_us >= old.until_us)
+      old.stop_us = std::max(old.stop_us, switched_us);
+  }
+}
+
+}  // namespace
 
 bool is_news(const Tables& /*tables*/, const Chain& chain, const Started& started) {
   const auto holding = std::ranges::find(chain.grants, started.grant, &Holding::id);
@@ -55,6 +68,7 @@ Outcome Ledger::run(const Confirm& confirm) {
     chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
   if (confirm.switched_us != 0 && !chain.immediate && has_former_duty(chain, chain.committed))
     pass_former_duty(*tables_.plant, chain, chain.committed, confirm.switched_us);
+  if (!chain.immediate) drain_until_late_switch(chain.committed, confirm.switched_us);
   if (chain.interlude && chain.interlude->until_us == confirm.unbroken_until_us) chain.interlude->is_unbroken = true;
   publish(before, std::move(chain));
   return {};
