@@ -1,5 +1,6 @@
 #include "simulation/controllers.h"
 
+#include "base/codec.h"
 #include "job_pool/pool.h"
 #include "replica/tally.h"
 
@@ -9,6 +10,11 @@ namespace {
 constexpr Micros kHop = 150;  // to a client or an agent; constant, so that a connection keeps its order
 constexpr Micros kConnectTimeout = kSecond;
 constexpr Micros kRetransmit = 200 * kMillisecond;
+
+std::size_t size_of(const feed::Arrival& arrival) {
+  if (arrival.heartbeat) return encode(*arrival.heartbeat).size();
+  return arrival.beat ? encode(*arrival.beat).size() : arrival.frame.value_or("").size();
+}
 
 }  // namespace
 
@@ -142,6 +148,21 @@ void Controllers::read_sockets(Member member) {
   }
 }
 
+void Controllers::take_time_for(Member member, std::size_t bytes) {
+  if (time_for_a_kilobyte_ > 0) group[member].process.occupy(time_for_a_kilobyte_ * static_cast<Micros>(bytes) / 1'000);
+}
+
+void Controllers::read_arrivals(Member member) {
+  Shell& shell = shells_[member];
+  const Micros now = group[member].process.now();
+  if (host_time(now) < shell.intake.next_due()) return;
+  for (const feed::Arrival& arrival : shell.intake.collect()) {
+    if (time_for_a_kilobyte_ > 0) take_time_for(member, size_of(arrival));
+    shell.core->on_agent(arrival, now);
+  }
+  shell.intake.note_read();
+}
+
 void Controllers::shake_hands(Member member) {
   Shell& shell = shells_[member];
   Process& process = group[member].process;
@@ -155,6 +176,7 @@ void Controllers::shake_hands(Member member) {
 }
 
 void Controllers::send(const Session& session, std::string frame) {
+  bytes_in_ += frame.size();
   to_session(session, [this, id = session.id, frame = std::move(frame)](Shell& shell, Micros now) {
     const auto admits = [](const protocol::Hello&) { return true; };
     world_.require(shell.intake.take(id, frame, admits, shell.outlet, host_time(now)), "an agent floods a controller");
@@ -177,10 +199,7 @@ void Controllers::turn(Member member) {
   Group::Host& host = group[member];
   shake_hands(member);
   read_sockets(member);
-  if (feed::Intake& intake = shells_[member].intake; intake.next_due() <= host_time(host.process.now())) {
-    for (const feed::Arrival& arrival : intake.collect()) shells_[member].core->on_agent(arrival, host.process.now());
-    intake.note_read();
-  }
+  read_arrivals(member);
   // Wall clocks lie years apart and run backwards, which must change nothing but the stamps. One also jumps at
   // each start. Two that jumped alike, or the only one, would pass for a long outage. So would two that are ahead of
   // two leaders' stamps by the same time, so no two pairs are equally far apart.
@@ -197,6 +216,8 @@ void Controllers::turn(Member member) {
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes] : outbox.to_peers) {
     group.carry(member, peer, [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {
+      bytes_in_ += bytes->size();
+      take_time_for(peer, bytes->size());
       shells_[peer].core->on_peer(member, controller::read_envelope(*bytes).value(), group[peer].process.now());
     });
   }

@@ -33,6 +33,11 @@ class Controllers final : public Tenant {
   // Before any of them boots.
   void set_repair_sizes(const repair::Sizes& sizes) { settings_.repair_sizes = sizes; }
 
+  // What a controller's thread takes for what agents and other controllers say. So more of that makes it later.
+  void set_time_for_a_kilobyte(Micros time) { time_for_a_kilobyte_ = time; }
+  // All that they have sent to any controller, outside the log.
+  [[nodiscard]] std::size_t bytes_in() const { return bytes_in_; }
+
   void call(Member member, controller::Request request, OnReply on_reply);
   Session connect(Member member, std::uint8_t rank, OnFrame on_frame);
   void send(const Session& session, std::string frame);
@@ -90,6 +95,8 @@ class Controllers final : public Tenant {
   bool passes(Member member, controller::SessionId session);
   void to_session(const Session& session, Input input);
   void read_sockets(Member member);
+  void read_arrivals(Member member);
+  void take_time_for(Member member, std::size_t bytes);
   [[nodiscard]] bool work_together(std::size_t members) const;
   void shake_hands(Member member);
   void publish(Member member, controller::Outbox& outbox);
@@ -106,6 +113,8 @@ class Controllers final : public Tenant {
   Micros handshake_time_;
   Micros time_for_a_frame_;
   Micros time_for_an_entry_;
+  Micros time_for_a_kilobyte_ = time_for_a_frame_;
+  std::size_t bytes_in_ = 0;
   std::vector<Shell> shells_;
   std::vector<delivery::Checkpoint> notes_;  // on each one's disk
   std::uint64_t numbers_ = 0;
