@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """What pacing costs a server that takes in many streams across a passive switch, and sends each of them on.
 
-Run it from a checkout's root, on a quiet machine. It gives the share of a core that the server's carrier thread takes.
-On loopback that includes the kernel's work of delivering what the server sends. The first two loads just fit the
-default carry_mbps, and the others are two to four times as much."""
+Run it from a checkout's root, on a quiet machine. It gives the share of a core that the server's carrier and wire
+threads take. On loopback that includes the kernel's work of delivering what the server sends. The first two loads just
+fit the default carry_mbps, and the others are two to four times as much."""
 import argparse
 import collections
 import json
@@ -55,7 +55,9 @@ def carrier_seconds(cluster: Path) -> float:
         except OSError:
             continue  # it has ended
         if "server" in words and any(str(cluster) in word for word in words):
-            return int((name.parent / "schedstat").read_text().split()[0]) / 1e9
+            tasks = [task for task in name.parent.parent.iterdir()
+                     if (task / "comm").read_text() in ("carrier\n", "wire\n", "copier\n")]
+            return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks) / 1e9
     sys.exit("the server's carrier is not running")
 
 

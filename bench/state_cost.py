@@ -50,8 +50,8 @@ PLANT = {"cycle_us": PERIOD_US, "slot_us": 125, "jitter": {"host": {"table": [[3
                    for name in ("edge", "cam", "plc")]}
 
 
-def processor_us(pid: int, thread: str = "") -> float:
-    tasks = [task for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text().startswith(thread)]
+def processor_us(pid: int, threads: tuple[str, ...] = ("",)) -> float:
+    tasks = [task for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text().startswith(threads)]
     return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks) / 1_000
 
 
@@ -66,7 +66,8 @@ def measure(cluster: Any, state_bytes: int, params: object, says_taken: bool) ->
             return child.pid
 
         def spent() -> tuple[float, float]:
-            return sum(processor_us(agent["pid"], "carrier") for agent in cluster.manifest["agents"]), processor_us(pid)
+            threads = ("carrier", "wire", "copier")
+            return sum(processor_us(agent["pid"], threads) for agent in cluster.manifest["agents"]), processor_us(pid)
 
         start(CAMERA, says_taken)
         start(SINK)
