@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "agent_host/keep_awake.h"
+#include "agent_host/loop_guard.h"
 #include "agent_host/state_file.h"
 #include "base/check.h"
 #include "base/log.h"
@@ -35,6 +36,10 @@ constexpr Micros kLongestStretch = 200;
 constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
 // The core stays awake for so long after a timer is due, by when the thread has set its next.
 constexpr Micros kTimeToWake = 500;
+// While the agent's loop is starving, the thread rests after each stretch of work. The shedder takes a longer rest for
+// a stall.
+constexpr Micros kWorkBetweenRests = kMillisecond;
+constexpr Micros kRest = carrier::kLongestRound / 2;
 constexpr int kRealTimePriority = 20;        // below the kernel's interrupt threads
 constexpr std::size_t kMostCopiers = 4;      // which copy about as fast as memory can
 constexpr std::size_t kMostWireThreads = 8;  // which take in more than a card of 100 Gbit/s brings
@@ -69,6 +74,7 @@ struct Mailbox {
   std::optional<CarrierThread::Report> report;
   std::exception_ptr failure;
   std::atomic<bool> stopping = false;
+  LoopGuard loop;
   Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
 };
 
@@ -118,10 +124,18 @@ class Runner final : private carrier::Host, private carrier::Network {
     bool inlets = false;
   };
 
+  void make_way_for_loop() {
+    const Micros now = monotonic_now();
+    if (!mailbox_.loop.look(now) || now - rested_ < kWorkBetweenRests) return;
+    std::this_thread::sleep_for(Duration(kRest));
+    rested_ = monotonic_now();
+  }
+
   Ready wait() {
+    make_way_for_loop();
     const Micros now = monotonic_now();
     Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
-    until = std::min(until, socket_.next_poll(now));
+    until = std::min({until, socket_.next_poll(now), mailbox_.loop.next_look()});
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
     if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
     const Micros wait_us = std::clamp<Micros>(until - now, 0, kLongestSleep);
@@ -133,6 +147,7 @@ class Runner final : private carrier::Host, private carrier::Network {
                                    {socket_.side_descriptor(now), POLLIN},
                                    {socket_.inlets_descriptor(), POLLIN}}};
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
+    if (const Micros woke = monotonic_now(); woke - now >= kRest) rested_ = woke;
     return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0,
             watched[4].revents != 0};
   }
@@ -235,6 +250,7 @@ class Runner final : private carrier::Host, private carrier::Network {
   bool has_mail_ = false;
   Micros due_ = kNever;          // the next round, unless the thread is held up
   std::uint32_t overflows_ = 0;  // of which the carrier has been told
+  Micros rested_ = 0;
   KeepAwake keep_awake_;
   carrier::Carrier carrier_;
 };
@@ -268,6 +284,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     mailbox_->stopping = true;
     eventfd_write(mailbox_->bell.get(), 1);
     thread_.join();
+    mailbox_->loop.stand_down();
     socket_.close();
   }
 
@@ -289,6 +306,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
 
   std::optional<Report> take_report() {
     if (!mailbox_) return std::nullopt;
+    mailbox_->loop.note_round(monotonic_now());
     const std::lock_guard lock(mailbox_->mutex);
     if (mailbox_->failure) std::rethrow_exception(mailbox_->failure);
     return std::exchange(mailbox_->report, std::nullopt);

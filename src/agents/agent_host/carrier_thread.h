@@ -27,7 +27,8 @@ class CarrierThread {
   ~CarrierThread();
 
   void give(std::vector<carrier::Order> orders);
-  // What has happened since the last call, if anything has. Throws whatever has ended the thread.
+  // Call it in each round of the loop. What has happened since the last call, if anything has. Throws whatever has
+  // ended the thread.
   std::optional<Report> take_report();
 
  private:

@@ -1,0 +1,61 @@
+#include "agent_host/loop_guard.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "model/timers.h"
+
+namespace hollowmere::agent_host {
+namespace {
+
+// The longest tick that an agent can be given, which is half of a neighbour's patience.
+constexpr Micros kOverdueAfter = micros(2 * timers::kTick + timers::kTickSlack);
+// One round is not enough, since a heartbeat waits behind the messages that have come meanwhile.
+constexpr Micros kHelpFor = kSecond;
+// Behind the threads that carry frames, and ahead of the programs.
+constexpr int kRealTimePriority = 18;
+
+}  // namespace
+
+LoopGuard::LoopGuard()
+    : thread_(gettid()), is_ordinary_((sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_OTHER) {
+  CHECK(pthread_getcpuclockid(pthread_self(), &clock_) == 0);
+}
+
+bool LoopGuard::look(Micros now) {
+  const bool is_overdue = now - last_round_ >= kOverdueAfter;
+  if (!is_overdue && now >= helped_until_) {
+    looked_ = kNever;
+    owed_ = 0;
+  } else if (looked_ == kNever) {
+    looked_ = now;
+    used_ = processor_time();
+  } else if (now >= looked_ + kLookEvery) {
+    const Micros before = std::exchange(used_, processor_time());
+    owed_ = std::clamp(owed_ + (now - std::exchange(looked_, now)) / 5 - (used_ - before), -kLookEvery, kLookEvery);
+    if (is_overdue && owed_ > 0) helped_until_ = now + kHelpFor;
+  }
+  set_raised(owed_ > 0 && now < helped_until_);
+  return is_raised_;
+}
+
+Micros LoopGuard::processor_time() const {
+  timespec time{};
+  clock_gettime(clock_, &time);
+  return time.tv_sec * kSecond + time.tv_nsec / 1'000;
+}
+
+// Without the right to real-time priorities this fails, and is not needed. A thread that the loop starts meanwhile must
+// not inherit the priority.
+void LoopGuard::set_raised(bool is_raised) {
+  if (std::exchange(is_raised_, is_raised) == is_raised || !is_ordinary_) return;
+  const sched_param parameters{.sched_priority = is_raised ? kRealTimePriority : 0};
+  sched_setscheduler(thread_, (is_raised ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &parameters);
+}
+
+}  // namespace hollowmere::agent_host
