@@ -106,8 +106,26 @@ TEST_F(Attached, AStageGetsItsInputAndGivesItsOutput) {
   EXPECT_EQ(text(done.output.data(), done.output.size()), "good");
 }
 
+TEST_F(Attached, ThousandsOfProgramsAttachAndEachTurnEndsAtItsOwnTime) {
+  constexpr std::uint64_t kPrograms = 1'500;
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit high{std::max<rlim_t>(usual.rlim_cur, 8 * kPrograms), usual.rlim_max};
+  if (setrlimit(RLIMIT_NOFILE, &high) != 0) GTEST_SKIP() << "this process may not open enough files";
+  const auto camera = [](std::uint64_t tag) { return Program{Role::source, "hall/cam", "c" + std::to_string(tag)}; };
+  for (std::uint64_t tag = 0; tag < kPrograms; ++tag) attach(camera(tag));
+  for (std::uint64_t tag = 0; tag < kPrograms; ++tag) call(camera(tag), tag, 10us * (kPrograms - tag));
+  for (std::uint64_t left = kPrograms; left > 0; --left) {
+    ASSERT_EQ(agent->next_poll(), now + 10us);
+    ASSERT_EQ(ends(poll(10us)), (Ends{{left - 1, Cause::overran}}));
+  }
+}
+
 // N2283
 TEST_F(Attached, ProgramsAreTurnedAwayBeforeTheyHaveTakenTheAgentsLastOpenFiles) {
+  // The memory of earlier tests' programs is closed in the background.
+  const auto open_files = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); };
+  for (int tries = 0; tries < 60'000 && open_files() > 30; ++tries) usleep(1'000);
   rlimit usual{};
   getrlimit(RLIMIT_NOFILE, &usual);
   const rlimit low{128, usual.rlim_max};

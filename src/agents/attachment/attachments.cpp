@@ -1,5 +1,6 @@
 #include "attachment/attachments.h"
 
+#include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 #include <fmt/core.h>
 #include <sched.h>
@@ -27,7 +28,9 @@
 namespace hollowmere::attachment {
 namespace {
 
-constexpr std::size_t kMostProcesses = 1024;
+// Each has two mappings of up to 4 GiB. That leaves the agent a third of its address space, and of Linux's 65,530
+// mappings two thirds.
+constexpr std::size_t kMostProcesses = 10'000;
 // Beyond this many connections that have not said who they are, the oldest is closed.
 constexpr std::size_t kMostStrangers = 128;
 // Attaching makes and maps two files. A program that does it in a loop must get only a small share of the thread.
@@ -89,6 +92,7 @@ class Attachments::State {
     std::size_t announced = 0;
     bool announced_hang = false;
     HostTime next_expiry = kNoTime;
+    std::uint64_t number = 0;  // orders those that expire together
   };
   using Entries = std::map<Program, Entry>;
 
@@ -118,6 +122,8 @@ class Attachments::State {
       CHECK(watch(EPOLL_CTL_MOD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
       accept_again_ = kNoTime;
     }
+    // A connection has its socket and its process, and there are the listener and the copier.
+    readable_.resize(2 * connections_.size() + 2);
     const int count = epoll_wait(epoll.get(), readable_.data(), static_cast<int>(readable_.size()), 0);
     bool knocks = false;
     for (const epoll_event& event : std::span(readable_).first(std::max(count, 0))) {
@@ -129,40 +135,36 @@ class Attachments::State {
       (event.data.u64 & kExit) != 0 ? void(shutdown(socket, SHUT_RD)) : read(socket, now);
     }
     if (knocks) accept(now);
-    if (now < next_expiry_) return;
-    next_expiry_ = kNoTime;
-    for (auto next = entries.begin(); next != entries.end();) {
-      const auto entry = next++;
-      if (entry->second.next_expiry <= now) {
-        entry->second.crew->expire(now);
-        settle(entry);
-      } else {
-        next_expiry_ = std::min(next_expiry_, entry->second.next_expiry);
-      }
+    std::vector<Entries::iterator> due;
+    for (auto one = by_expiry_.begin(); one != by_expiry_.end() && one->first.first <= now; ++one)
+      due.push_back(one->second);
+    for (const auto entry : due) {
+      entry->second.crew->expire(now);
+      settle(entry);
     }
   }
 
   [[nodiscard]] HostTime next_poll() const {
     const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty();
-    return has_news ? kLongAgo : std::min(next_expiry_, accept_again_);
+    return has_news ? kLongAgo
+                    : std::min(by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_);
   }
 
   // Follows every change of a crew.
   void settle(Entries::iterator entry) {
-    auto& [crew, announced, announced_hang, next_expiry] = entry->second;
+    auto& [crew, announced, announced_hang, next_expiry, number] = entry->second;
     const std::size_t ready = crew->ready();
     const bool hangs = crew->hangs();
     if (ready != announced || hangs != announced_hang) events.presence.push_back({entry->first, ready, hangs});
     announced = ready;
     announced_hang = hangs;
-    const bool was_first = next_expiry == next_expiry_ && next_expiry != kNoTime;
-    next_expiry = crew->next_expiry();
-    next_expiry_ = std::min(next_expiry_, next_expiry);
-    if (crew->empty()) entries.erase(entry);
-    if (!was_first) return;
-    // Most turns end early, and would otherwise each wake the thread once more.
-    next_expiry_ = kNoTime;
-    for (const auto& [program, other] : entries) next_expiry_ = std::min(next_expiry_, other.next_expiry);
+    if (const HostTime before = std::exchange(next_expiry, crew->next_expiry()); before != next_expiry) {
+      by_expiry_.erase({before, number});
+      if (next_expiry != kNoTime) by_expiry_.emplace(std::pair(next_expiry, number), entry);
+    }
+    if (!crew->empty()) return;
+    by_expiry_.erase({next_expiry, number});
+    entries.erase(entry);
   }
 
   void expect(const Program& program, const Room& room) {
@@ -298,7 +300,7 @@ class Attachments::State {
     const std::uint32_t skipped = former != nullptr ? former->untaken() : 0;
     make_way(program, peer.uid, now);
     const auto [entry, is_new] = entries.try_emplace(program);
-    if (is_new) entry->second.crew = new_crew(program, peer.uid, events, skipped);
+    if (is_new) entry->second = {.crew = new_crew(program, peer.uid, events, skipped), .number = ++entries_made_};
     try {
       entry->second.crew->join(socket, greeting, copier_);
     } catch (const InputError&) {
@@ -354,8 +356,9 @@ class Attachments::State {
   SharedDevices shared_;
   absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
-  std::array<epoll_event, 2 * kMostProcesses + kMostStrangers + 2> readable_{};
-  HostTime next_expiry_ = kNoTime;
+  std::vector<epoll_event> readable_;
+  absl::btree_map<std::pair<HostTime, std::uint64_t>, Entries::iterator> by_expiry_;
+  std::uint64_t entries_made_ = 0;
   HostTime accept_again_ = kNoTime;
   HostTime quiet_until_ = kLongAgo;
 };
