@@ -53,6 +53,9 @@ RefusalPtr untimely(const Tables& tables, const Decide& decide, const Instant& a
   Micros notice_us = wish.chain && !wish.is_met ? notice_for(*wish.chain) : kLeastNotice;
   if (wish.put != nullptr && (!wish.is_met || wish.supersedes))
     notice_us = std::max(notice_us, notice_for(*wish.put->spec));
+  // The running spec is about to stop for a new one, and the line would stand unless that gets a frame.
+  if (wish.chain && !wish.is_met)
+    notice_us = std::max(notice_us, first_ordered_frame_us(*wish.chain) - tables.time_us);
   if (left_us > notice_us + startup_us) return nullptr;
   if (left_us < 0 || (wish.put == nullptr && !wish.chain)) return too_late("that time has passed");
   return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",

@@ -135,6 +135,13 @@ void arm(const Plant& plant, const Version& committed, Candidate& candidate, Mic
   candidate.version->from_us = candidate.from_us;
 }
 
+// 0 unless the candidate is armed, and takes the frames at an instant.
+Micros first_frame_of(const Candidate& candidate) {
+  if (candidate.from_us == 0 || candidate.overlaps || !candidate.version || candidate.version->grants.empty()) return 0;
+  const Grant& grant = *candidate.version->grants.front().grant;
+  return Cycles(grant).first_release(grant.release_us, candidate.from_us);
+}
+
 // The sources stop sending on a candidate that they may have switched to, and go back at the time that this returns.
 // It is 0 if they can hear of that before the instant.
 Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& candidate) {
@@ -246,6 +253,19 @@ Micros earliest_switch(const Tables& tables, const Versions& chain) {
                          : has_only_new_sources(*tables.plant, old, candidate) ? kTimeToHear
                                                                                : 0;
   return next_instant(tables, *old.spec, spec, std::max(more_us, beginning_of(old) - tables.time_us));
+}
+
+bool is_cut_short(const Plant& plant, const Versions& chain, Micros instant_us) {
+  // One that has come from a superseded change keeps the instant that its sources have been told.
+  if (!chain.timed || chain.committed.over() || chain.immediate->from_us != 0) return false;
+  Candidate armed = *chain.immediate;
+  arm(plant, chain.committed, armed, instant_us);
+  const Micros timed_us = chain.timed->at->plant_us;
+  return armed.from_us < timed_us && timed_us <= first_frame_of(armed);
+}
+
+Micros first_ordered_frame_us(const Chain& chain) {
+  return chain.immediate() != nullptr && !chain.committed().over() ? first_frame_of(*chain.immediate()) : 0;
 }
 
 Micros notice_for(const Spec& spec) { return std::max(kLeastNotice, lead_of(spec) + kTimeToHear); }

@@ -13,6 +13,11 @@ namespace hollowmere::ledger {
 Micros next_instant(const Tables& tables, const Spec& old, const Spec& spec, Micros more_us = 0);
 // The earliest at which this chain could switch to its immediate candidate.
 Micros earliest_switch(const Tables& tables, const Versions& chain);
+// Whether a switch to the immediate candidate at that instant would stop the running spec for one whose first frame
+// comes only after the chain's timed change. The line would stand until then, so such a change is not armed.
+bool is_cut_short(const Plant& plant, const Versions& chain, Micros instant_us);
+// The release of the first frame of the chain's immediate candidate, if its sources have been told to switch. Else 0.
+Micros first_ordered_frame_us(const Chain& chain);
 
 // How long before a timed change's instant the sources of that spec must be told. A real camera has its turn a period
 // before the release.

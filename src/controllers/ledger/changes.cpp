@@ -115,6 +115,10 @@ bool Ledger::drive(ChangeId id, Event event) {
     for_each_member([&](const ChainPtr& chain) {
       event.instant_us = std::max(event.instant_us, earliest_switch(tables_, **chain->versions));
     });
+    bool stops_a_line = false;
+    for_each_member(
+        [&](const ChainPtr& chain) { stops_a_line |= is_cut_short(plant(), **chain->versions, event.instant_us); });
+    if (stops_a_line) return false;
   }
   if (event.kind == Event::ready && before->at) {
     // A slow camera may have had its turn for the instant already. The change then stays unarmed, and is aborted.
@@ -225,7 +229,10 @@ void Ledger::advance_alone(const Chain* before, Draft& chain) {
     if (!change || (being_made_ != 0 && being_made_ != own.change)) return;
     std::optional<Event> event = next_event(*change, {1, own.is_ready ? 0 : 1, own.is_proven ? 0 : 1}, tables_.time_us);
     if (!event) return;
-    if (event->kind == Event::ready) event->instant_us = earliest_switch(tables_, chain);
+    if (event->kind == Event::ready) {
+      event->instant_us = earliest_switch(tables_, chain);
+      if (is_cut_short(plant(), chain, event->instant_us)) return;
+    }
     const ChangePtr next = take_step(*change, std::move(*event));
     if (!next) return;
     follow(tables_, chain, *next);
