@@ -75,10 +75,10 @@ TEST_F(StateNaming, FollowsNamesOnOneCamera) {
   EXPECT_THAT(put({{"new", 1}, {"left", 1}}), ElementsAre(Not(AnyOfArray(first)), first[0]));
 }
 
-TEST_F(StateNaming, FollowsCamerasThroughNewNamesAndNamesThroughNewCameras) {
+TEST_F(StateNaming, N2321FollowsCamerasThroughNewNamesButNoNameToANewCamera) {
   const Identities first = admit({{"a", 1}, {"b", 2}});
   EXPECT_THAT(put({{"low", 2}, {"top", 1}}), ElementsAre(first[1], first[0]));
-  EXPECT_EQ(put({{"top", 3}, {"low", 4}}), first);
+  EXPECT_THAT(put({{"top", 3}, {"low", 2}}), ElementsAre(Not(AnyOfArray(first)), first[1]));
 }
 
 TEST_F(StateNaming, GuessesNothingIfNamesAndCamerasDisagree) {
@@ -87,10 +87,11 @@ TEST_F(StateNaming, GuessesNothingIfNamesAndCamerasDisagree) {
   EXPECT_THAT(put({{"first", 2}}), Each(Not(AnyOfArray(first))));
 }
 
-TEST_F(StateNaming, LetsALinesOnlyTrackerChangeItsCamera) {
+TEST_F(StateNaming, N2321GivesALinesOnlyTrackerANewStateWithEachNewCamera) {
   const Identities first = admit({{"", 1}});
-  EXPECT_EQ(put({{"", 2}}), first);
-  EXPECT_THAT(put({{"", 3}, {"", 2}}), ElementsAre(Not(first[0]), first[0]));
+  const Identities second = put({{"", 2}});
+  EXPECT_NE(second, first);
+  EXPECT_THAT(put({{"", 3}, {"", 2}}), ElementsAre(Not(AnyOfArray({first[0], second[0]})), second[0]));
 }
 
 TEST_F(StateNaming, N2080GuessesNothingIfALineGetsOrLosesOneOfSeveralUnnamedTrackers) {
@@ -157,23 +158,23 @@ TEST_F(StateNaming, N2092GivesEachTimedSpecItsOwnAtAnotherSink) {
 }
 
 TEST_F(StateNaming, N1754IsNotMisledByATimedSpecWithAnotherSink) {
-  Spec timed = graph_of({{"a", 2}});
+  Spec timed = graph_of({{"b", 1}});
   ++timed.sink;
   std::vector present{states_of(graph_of({{"a", 1}}))};
   present.push_back(name_states(states_of(timed), present, {}, 1));
-  EXPECT_EQ(name_states(states_of(graph_of({{"a", 2}})), present, {}, 2).states[0].identity,
+  EXPECT_EQ(name_states(states_of(graph_of({{"b", 1}})), present, {}, 2).states[0].identity,
             present[0].states[0].identity);
 }
 
-TEST_F(StateNaming, N1755SeesThatATimedSpecWouldGetAnotherCamerasState) {
-  admit({{"", 1}});
+TEST_F(StateNaming, N1755SeesThatATimedSpecWouldGetAnotherStagesState) {
+  admit({{"a", 1}});
   Draft draft(chain);
-  const SpecPtr timed = share(graph_of({{"", 2}}));
+  const SpecPtr timed = share(graph_of({{"b", 1}}));
   draft.timed = Candidate{.version = Version{.spec = timed}};
   note_state_names(tables, &chain, draft);
   chain.state_names = draft.state_names;
   chain.versions = std::make_shared<const Versions>(draft);
-  EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}, {"b", 2}})), 0);
+  EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}, {"b", 1}})), 0);
   EXPECT_EQ(stage_crossed_with(chain, *timed, graph_of({{"a", 1}})), std::nullopt);
 }
 

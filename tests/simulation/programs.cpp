@@ -167,15 +167,19 @@ void Programs::work(const Program& program, const attachment::Turn& turn, attach
   std::vector<States::Past> pasts;
   const attachment::Instance& instance = turn.instance;
   Mark mark{chain_key(instance.chain), micros(instance.name), extended(0, program.node)};
+  std::string camera = program.node;
   if (program.role == Role::stage) {
-    mark.trail = extended(mark_of(world_, turn.input, instance).trail, program.name);
+    const std::uint64_t trail = mark_of(world_, turn.input, instance).trail;
+    camera = turn.origins.size() > 1 ? "" : cameras_[{mark.chain, trail}];
+    mark.trail = extended(trail, program.name);
     for (const attachment::Origin& origin : turn.origins) {
       if (origin.input.size() > 0) mark_of(world_, origin.input, instance);
       pasts.push_back(past_of(origin.input));
     }
   }
   makers_.try_emplace(mark.trail, program.role == Role::source ? program.node : program.name);
-  const States::Past past = states.work(program.name, turn, pasts, done);
+  cameras_[{mark.chain, mark.trail}] = camera;
+  const States::Past past = states.work(program.name, turn, camera, pasts, done);
   const bool is_full = world_.noise_for("output", instance.chain).percent(20);
   done.output = Buffer(is_full ? turn.output_bytes : sizeof mark + (past == 0 ? 0 : sizeof past));
   std::memcpy(done.output.data(), &mark, sizeof mark);

@@ -103,6 +103,8 @@ class Programs {
   std::map<attachment::Program, State> states_;
   std::map<std::string, Log> logs_;
   std::map<std::uint64_t, std::string> makers_;  // by trail
+  // By chain and trail: the only camera behind the last such payload, or none after a join.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> cameras_;
   std::map<std::string, Micros> stopped_until_;  // by camera
   Micros models_mended_at_ = kNever;
 };

@@ -40,6 +40,31 @@ TEST_P(TwoTrackers, N1552AnUnclearMatchIsRefused) {
   EXPECT_THAT(refusal->message, HasSubstr("do not show which stage with the program track0 it continues"));
 }
 
+TEST_P(Descent, N2321ATrackerGetsAnotherCameraOnlyWithANewStateOfWhichItsSinkIsTold) {
+  start(spec);
+  spec.source = camera_of(1);
+  const RefusalPtr refusal = plant.put(spec).refusal;
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->reason, Reason::needs_interrupt);
+  expect_commit(interrupt(spec));
+  EXPECT_EQ(beginnings(), 2);
+  spec.source = camera_of(0);
+  expect_commit(interrupt(spec));
+  EXPECT_EQ(beginnings(), 3);
+}
+
+TEST_P(Descent, N2321SoDoesOneWhoseChainIsRevoked) {
+  spec.readmit = false;
+  spec.stages[1].on = {edge_of(1)};
+  start(spec);
+  plant.breakdowns.inflict(Kind::kill, edge_of(1));
+  boot_after(3 * kSecond);
+  ASSERT_EQ(plant.status("strip")->state, State::revoked);
+  spec.source = camera_of(1);
+  start(spec);
+  EXPECT_EQ(beginnings(), 2);
+}
+
 TEST_P(Descent, N1553AStateDoesNotWaitAtTheSinkThatItHasLeft) {
   const auto tracked_for = [&](NodeIndex own, NodeIndex other) {
     Spec graph = spec;

@@ -63,12 +63,28 @@ bool goes_on_with(const Plant& plant, const Spec& spec, const States::Turn& turn
   return false;
 }
 
-// Whether the chain was retired in that time, or had a spec that would not go on with the turn's state.
+// Those whose frames reach the stages with state that have this program.
+std::set<NodeIndex> cameras_of(const Spec& spec, const std::string& program) {
+  std::set<NodeIndex> cameras;
+  for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
+    if (spec.stages[stage].program != program || spec.stages[stage].state_bytes == 0) continue;
+    for (const Source& source : sources_of(spec)) {
+      if (leads_to(spec, sent_by(source.node), made_by(stage))) cameras.insert(source.node);
+    }
+  }
+  return cameras;
+}
+
+// Whether the chain was retired in that time, had a spec that would not go on with the turn's state, or gave its
+// program other cameras.
 bool had_reason_to_begin_anew(const Record& record, const States::Turn& turn, const std::string& sink, Micros from,
                               Micros until) {
   const std::vector<Record::Status>& history = record.history(turn.chain);
+  std::set<std::set<NodeIndex>> cameras;
   const auto ends_it = [&](const Holding& holding) {
-    return !holding.is_held && !goes_on_with(*record.tables().plant, *holding.spec, turn, sink);
+    if (holding.is_held) return false;
+    cameras.insert(cameras_of(*holding.spec, turn.program));
+    return cameras.size() > 1 || !goes_on_with(*record.tables().plant, *holding.spec, turn, sink);
   };
   for (auto status = history.begin(); status != history.end() && status->at <= until; ++status) {
     const bool lasted = status + 1 == history.end() || (status + 1)->at >= from - kLongestWait;
@@ -112,12 +128,13 @@ Spec with_states(const Plant& plant, Spec spec, std::uint64_t seed) {
   return spec;
 }
 
-States::Past States::work(const std::string& program, const attachment::Turn& turn, const std::vector<Past>& inputs,
-                          attachment::Done& done) {
+States::Past States::work(const std::string& program, const attachment::Turn& turn, const std::string& camera,
+                          const std::vector<Past>& inputs, attachment::Done& done) {
   std::vector<std::size_t> past;
   for (const Past input : inputs) std::ranges::copy(pasts_.at(input), std::back_inserter(past));
   if (turn.state_bytes > 0) {
     Turn own{turn.instance.chain, program, micros(turn.instance.name), 0, 1, turn.missed};
+    own.camera = camera;
     if (goes_by_input) own.input = turn.origins.front().name;
     if (turn.state.size() > 0) std::memcpy(&own.parent, turn.state.data(), sizeof own.parent);
     const Turn& parent = turns_.at(own.parent);
@@ -127,6 +144,8 @@ States::Past States::work(const std::string& program, const attachment::Turn& tu
       world_.require(parent.chain == own.chain && parent.program == program && parent.input == own.input &&
                          turn.state.size() == parent.kept_bytes,
                      "{} of {} got another state than one that it has left", program, own.chain);
+      world_.require(camera.empty() || parent.camera.empty() || camera == parent.camera,
+                     "{} of {} judges the frames of {} by the state of {}", program, own.chain, camera, parent.camera);
       own.count = parent.count + 1;
     }
     const std::size_t number = past.emplace_back(turns_.size());

@@ -33,7 +33,8 @@ class States {
     std::int64_t count = 1;  // of the turns in its line
     std::uint32_t missed = 0;
     std::size_t kept_bytes = 0;
-    std::string input;  // the name of its first, if `goes_by_input`
+    std::string input;   // the name of its first, if `goes_by_input`
+    std::string camera;  // empty if it has several
   };
   struct Heard {
     std::string sink;
@@ -45,8 +46,8 @@ class States {
   explicit States(World& world) : world_(world) {}
 
   // Does a stage's work on its state, and gives the past of its output. `inputs` are those of its inputs.
-  Past work(const std::string& program, const attachment::Turn& turn, const std::vector<Past>& inputs,
-            attachment::Done& done);
+  Past work(const std::string& program, const attachment::Turn& turn, const std::string& camera,
+            const std::vector<Past>& inputs, attachment::Done& done);
   void hear(const attachment::Program& sink, const attachment::Result& result, Past past);
   // What an agent keeps for the sink outlasts its process.
   std::unique_ptr<carrier::Shelf> shelf_for(NodeIndex agent, const attachment::Program& sink);

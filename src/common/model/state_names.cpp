@@ -102,15 +102,15 @@ bool has_identity(std::span<const StateNames> lists, std::uint64_t identity) {
   });
 }
 
-// A timed spec with another sink may be the best match for a stage, though the state goes on from the spec that runs.
-void prefer_own_sinks(const StateNames& states, std::span<const StateNames> present, Predecessors& found) {
+// A timed spec with other ends may be the best match for a stage, though the state goes on from the spec that runs.
+void prefer_own_ends(const StateNames& states, std::span<const StateNames> present, Predecessors& found) {
   for (const StateNames& names : present) {
     const Predecessors others = predecessors_of(states, {&names, 1});
     for (std::size_t index = 0; index < found.size(); ++index) {
-      const NodeIndex sink = states.states[index].sink;
+      const NamedState& state = states.states[index];
       const NamedState* other = others[index];
-      if (found[index] != nullptr && found[index]->sink != sink && other != nullptr && other->sink == sink &&
-          !is_taken(found, *other))
+      if (found[index] != nullptr && !have_same_ends(*found[index], state) && other != nullptr &&
+          have_same_ends(*other, state) && !is_taken(found, *other))
         found[index] = other;
     }
   }
@@ -126,6 +126,15 @@ std::vector<std::size_t> stages_with_state(const Spec& spec) {
   return stages;
 }
 
+std::vector<NodeIndex> sources_behind(const Spec& spec, std::size_t stage) {
+  std::vector<NodeIndex> nodes;
+  for (const Source& source : sources_of(spec)) {
+    if (leads_to(spec, sent_by(source.node), made_by(stage))) nodes.push_back(source.node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
 StateNames states_of(const Spec& spec) {
   const std::vector<std::size_t> stages = stages_with_state(spec);
   StateNames names;
@@ -135,11 +144,8 @@ StateNames states_of(const Spec& spec) {
                      .program = key_of_name(stage.program),
                      .name = stage.name.empty() ? 0 : key_of_name(stage.name),
                      .inputs = hash_of_inputs(spec, index),
+                     .sources = sources_behind(spec, index),
                      .sink = keeper_of(spec, index).node};
-    for (const Source& source : sources_of(spec)) {
-      if (leads_to(spec, sent_by(source.node), made_by(index))) state.sources.push_back(source.node);
-    }
-    std::ranges::sort(state.sources);
     state.depth = std::ranges::count_if(stages, [&](std::size_t other) {
       return other < index && spec.stages[other].program == stage.program &&
              leads_to(spec, made_by(other), made_by(index));
@@ -171,7 +177,7 @@ StateNames name_states(StateNames states, std::span<const StateNames> present, s
                        std::uint64_t salt) {
   if (present.empty() && former.empty()) return states;
   Predecessors continued = predecessors_of(states, present);
-  prefer_own_sinks(states, present, continued);
+  prefer_own_ends(states, present, continued);
   const Predecessors taken_up = predecessors_of(states, former);
   for (std::size_t index = 0; index < continued.size(); ++index) {
     const NamedState* old = continued[index];
@@ -181,7 +187,7 @@ StateNames name_states(StateNames states, std::span<const StateNames> present, s
     // A state stays with its sink. One that has gone to another sink and back must not meet what it left there.
     NamedState& state = states.states[index];
     state.identity =
-        old != nullptr && old->sink == state.sink ? old->identity : key_of_name(fmt::format("{}\n{}", salt, index));
+        old != nullptr && have_same_ends(*old, state) ? old->identity : key_of_name(fmt::format("{}\n{}", salt, index));
   }
   return states;
 }

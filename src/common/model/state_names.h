@@ -5,6 +5,7 @@
 // The ledger gives each state an identity, under which the agents keep it. A stage of a new spec inherits the identity
 // of the one stage that it clearly continues, wherever the two stand in their specs. They must have the same program.
 // If several stages have it, their names and their sources decide. A stage without such a match gets a new identity.
+// So does one with other sources or another sink than its match.
 
 #include <optional>
 #include <span>
@@ -22,8 +23,16 @@ StateNames states_of(const Spec& spec);
 // The indexes of the same stages in the spec.
 std::vector<std::size_t> stages_with_state(const Spec& spec);
 
+// The sources that lead to the stage, ascending.
+std::vector<NodeIndex> sources_behind(const Spec& spec, std::size_t stage);
+
 // The entry for the same stages in the same order, whatever their identities. Null if there is none.
 const StateNames* find_names(std::span<const StateNames> known, const StateNames& states);
+
+// A state tells of what its sources have seen and what its sink has heard, so it goes on only between the same ones.
+inline bool have_same_ends(const NamedState& one, const NamedState& other) {
+  return one.sources == other.sources && one.sink == other.sink;
+}
 
 // For each of the new states, the one that it continues, or null. Of two equal matches the earlier list's counts.
 std::vector<const NamedState*> predecessors_of(const StateNames& states, std::span<const StateNames> earlier);

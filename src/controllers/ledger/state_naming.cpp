@@ -171,7 +171,7 @@ std::optional<std::size_t> stage_diverted_from_its_state(const Chain& chain, con
   const std::vector<const NamedState*> matches = predecessors_of(own, {committed, 1});
   for (std::size_t index = 0; index < matches.size(); ++index) {
     const NamedState* match = matches[index];
-    if (match != nullptr && match->sink == own.states[index].sink && match->identity != own.states[index].identity)
+    if (match != nullptr && have_same_ends(*match, own.states[index]) && match->identity != own.states[index].identity)
       return stages_with_state(spec)[index];
   }
   return std::nullopt;

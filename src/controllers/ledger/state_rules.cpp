@@ -39,6 +39,8 @@ std::optional<std::string> harm_of(const Plant& plant, const Version& old, const
   if (keeper_of(spec, stage).node != keeper.node)
     return fmt::format("is kept by the agent of {}, so with another sink it would begin anew",
                        plant.nodes()[keeper.node].id);
+  if (!is_copy(spec.stages[stage]) && sources_behind(spec, stage) != sources_behind(*old.spec, *before))
+    return "tells of what its present sources have seen, so with other sources it would begin anew";
   if (const std::int32_t bytes = old.spec->stages[*before].state_bytes; bytes > spec.stages[stage].state_bytes)
     return fmt::format("may now have {} bytes, and would begin anew if it did not fit the new limit", bytes);
   if (const Micros us = overtaking_us(old, keeper, spec); us > 0) {
@@ -359,7 +361,8 @@ std::vector<std::int32_t> state_limits_of(const Chain& chain, const Holding& hol
   for (std::size_t stage = 0; stage < spec.stages.size(); ++stage) {
     const std::int32_t own = spec.stages[stage].state_bytes;
     const std::optional<std::size_t> before = own > 0 ? predecessor_of(old, spec, stage) : std::nullopt;
-    const bool goes_on = before && keeper_of(old, *before).node == keeper_of(spec, stage).node;
+    const bool goes_on = before && keeper_of(old, *before).node == keeper_of(spec, stage).node &&
+                         sources_behind(old, *before) == sources_behind(spec, stage);
     limits.push_back(goes_on ? std::min(own, old.stages[*before].state_bytes) : own);
   }
   if (std::ranges::equal(limits, spec.stages, {}, {}, &Stage::state_bytes)) limits.clear();
