@@ -10,4 +10,4 @@
 
 **Test.** `PinnedTrackerOfAnOlderRelease.N2093*`.
 
-**Cost.** Such a put leaves the state on one machine again, which only the missing stage in its status shows.
+**Cost.** Such a put leaves the state on one machine again, so it now needs `interrupt` ([N2322](n2322-put-takes-a-copy-away.md)).

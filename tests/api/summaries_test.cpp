@@ -5,6 +5,7 @@
 #include "api/misses.h"
 #include "api/survey.h"
 #include "api/timings.h"
+#include "model/state_copy.h"
 #include "rig.h"
 
 namespace hollowmere::api {
@@ -102,6 +103,38 @@ TEST(Attention, CountsTheChainsThatStillReleaseOnAGrantThatCutsFrames) {
   const auto cutting = std::ranges::find(problems, "cutting_frames", &Problem::kind);
   ASSERT_NE(cutting, problems.end());
   EXPECT_EQ(cutting->message(), "1 chain with an old grant that cuts frames (active)");
+}
+
+TEST(Attention, N2322NamesAChainWhoseStateIsOnOneMachine) {
+  Layout layout = small_plant()->layout();
+  layout.nodes = {{.id = "host", .kind = NodeKind::edge, .lanes = 1},
+                  {.id = "other", .kind = NodeKind::edge, .lanes = 1},
+                  {.id = "plc", .kind = NodeKind::device},
+                  {.id = "camera", .kind = NodeKind::device}};
+  layout.links.resize(2);
+  for (const NodeIndex link : {0, 1}) std::tie(layout.links[link].a, layout.links[link].b) = std::pair(0, 2 + link);
+  ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(layout), 1, true);
+  const auto add = [&](const Spec& spec) {
+    Chain chain = *make_status(spec.id, 1);
+    chain.spec = std::make_shared<const Spec>(spec);
+    chain.grants.clear();
+    tables.chains.push_back(std::make_shared<const Chain>(chain));
+  };
+  Spec spec{.id = "alone", .source = 3, .sink = 2, .stages = {{.on = {0}, .state_bytes = 8}}, .attached = true};
+  add(spec);
+  spec.id = "copied";
+  add(with_copy(spec).value());
+  spec.id = "elsewhere";
+  spec.stages[0].on = {1};
+  add(spec);
+  const Census census = Censuses().of(tables);
+  const std::vector<Problem> problems =
+      find_problems({.view = std::make_shared<const ledger::Tables>(std::move(tables)),
+                     .cluster = std::make_shared<const controller::Cluster>()},
+                    census);
+  const auto found = std::ranges::find(problems, "without_state_copy", &Problem::kind);
+  ASSERT_NE(found, problems.end());
+  EXPECT_EQ(found->names, std::vector<std::string>{"alone"});
 }
 
 TEST(Attention, NamesAChainWhoseHostHasLostTheControllersAndItsSpare) {

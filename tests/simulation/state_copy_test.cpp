@@ -301,6 +301,26 @@ TEST_P(PinnedTrackerOfAnOlderRelease, N2093AlsoAfterAnotherOfItsSpecsHasGotOne) 
   EXPECT_EQ(plant.hears("strip", kSecond), Script::Words{"track0"});
 }
 
+TEST_P(PinnedTrackerOfAnOlderRelease, N2322LosesItsCopyToNoPlainPut) {
+  ASSERT_NO_FATAL_FAILURE(upgrade());
+  plant.run(5 * kSecond);
+  ASSERT_TRUE(has_committed_copy());
+  Spec slow = spec;
+  slow.stages[1].wcet_us = spec.period_us - 4'000;
+  Spec forked = spec;  // no copy can follow its last stage
+  forked.other_sinks = {{plc_of(1)}};
+  forked.sink_from = made_by(1);
+  forked.stages.push_back(spec.stages[0]);
+  forked.stages[2].from = {made_by(0)};
+  for (const Spec& next : {slow, forked}) {
+    const RefusalPtr refusal = plant.put(next).refusal;
+    ASSERT_TRUE(refusal);
+    EXPECT_EQ(refusal->reason, Reason::needs_interrupt);
+    EXPECT_THAT(refusal->message, HasSubstr("be lost with"));
+  }
+  expect_it_outlasts_a_loss_of_power();
+}
+
 TEST_P(PinnedTrackerOfAnOlderRelease, N1331KeepsItsStateThoughNoCopyFits) {
   ASSERT_NO_FATAL_FAILURE(upgrade_with_no_time_for_a_copy());
   plant.run(3 * kSecond);

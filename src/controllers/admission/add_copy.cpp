@@ -52,6 +52,13 @@ bool give_up_impossible_copy(ledger::Put& put, const Chain* present) {
   Spec shorter = *put.spec;
   shorter.stages.pop_back();
   if (with_copy(shorter) != *put.spec) return false;
+  if (!put.interrupt) {
+    Refusal refusal = **put.refusal;
+    refusal.reason = Reason::needs_interrupt;
+    refusal.message += "; without its copy, the state would be lost with one machine; allow that with interrupt";
+    put.refusal = std::make_shared<const Refusal>(std::move(refusal));
+    return false;
+  }
   put.spec = std::make_shared<const Spec>(std::move(shorter));
   return true;
 }

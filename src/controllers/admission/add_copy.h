@@ -11,8 +11,9 @@ SpecPtr witnessed_by_copy(const ledger::Tables& tables, const Spec& spec);
 // copy can be had, and the ledger then refuses it.
 void add_copy_if_needed(const ledger::Ledger& ledger, ledger::Step& step);
 
-// Takes it off again if the planner has found the spec impossible with it, and the chain may do without, as one of
-// release 0.5.0. Returns whether it has.
+// Takes it off again if the planner has found the spec impossible with it, the chain may do without, as one of release
+// 0.5.0, and the put allows that with `interrupt`. Returns whether it has. If only that is lacking, the refusal says
+// so.
 bool give_up_impossible_copy(ledger::Put& put, const Chain* present);
 
 }  // namespace hollowmere::admission

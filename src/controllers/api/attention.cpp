@@ -15,6 +15,7 @@
 #include "api/timed.h"
 #include "api/timings.h"
 #include "base/wall_clock.h"
+#include "ledger/state_rules.h"
 #include "ledger/suspension.h"
 #include "model/waits.h"
 
@@ -279,6 +280,10 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
        [&tables](const Chain& chain) { return !chain.is_waiting() && next_lacks_an_end(tables, chain); }},
       {"without_protection", false, "without protection", [](const Chain& chain) { return chain.protection_missing; }},
       {"without_standby", false, "without standby", [](const Chain& chain) { return chain.standby_missing; }},
+      {"without_state_copy", false, "with a state that has no copy on a second machine",
+       [&tables](const Chain& chain) {
+         return chain.state != State::retired && ledger::has_state_on_one_machine(*tables.plant, *chain.leading().spec);
+       }},
       {"short_of_processes", false, "with too few processes of a program",
        is_short_of_processes(tables, census.of_note)},
       {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},

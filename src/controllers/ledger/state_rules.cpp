@@ -27,6 +27,21 @@ Micros overtaking_us(const Version& old, const Sink& old_keeper, const Spec& spe
   return Micros{grant.release_us} + old_keeper.deadline_us - grant.period_us - needed_us;
 }
 
+// The machine of the sink that keeps the stage's real state, if the stage may run there. A spec with a hosted sink is
+// read only if it allows no other node then (analysis/state_host.h).
+std::optional<NodeIndex> keeper_running(const Plant& plant, const Spec& spec, std::size_t stage) {
+  if (!spec.attached || spec.stages[stage].state_bytes == 0) return std::nullopt;
+  const NodeIndex sink = keeper_of(spec, stage).node;
+  const NodeIndex machine = plant.is_hosted(sink) ? plant.nodes()[sink].hosts.front() : plant.home(sink);
+  return analysis::may_run(plant, spec.stages[stage], machine) ? std::optional(machine) : std::nullopt;
+}
+
+// The same, unless a copy stands behind the stage.
+std::optional<NodeIndex> only_machine_of(const Plant& plant, const Spec& spec, std::size_t stage) {
+  const std::optional<NodeIndex> machine = keeper_running(plant, spec, stage);
+  return machine && copy_before(spec, keeper_of(spec, stage).node).value_or(stage) == stage ? machine : std::nullopt;
+}
+
 std::optional<std::string> harm_of(const Plant& plant, const Version& old, const Spec& spec, std::size_t stage) {
   if (has_unclear_predecessor(*old.spec, spec, stage)) {
     return fmt::format(
@@ -41,6 +56,8 @@ std::optional<std::string> harm_of(const Plant& plant, const Version& old, const
                        plant.nodes()[keeper.node].id);
   if (!is_copy(spec.stages[stage]) && sources_behind(spec, stage) != sources_behind(*old.spec, *before))
     return "tells of what its present sources have seen, so with other sources it would begin anew";
+  if (const auto host = only_machine_of(plant, spec, stage); host && !only_machine_of(plant, *old.spec, *before))
+    return fmt::format("would have no copy on a second machine any more, and be lost with {}", plant.nodes()[*host].id);
   if (const std::int32_t bytes = old.spec->stages[*before].state_bytes; bytes > spec.stages[stage].state_bytes)
     return fmt::format("may now have {} bytes, and would begin anew if it did not fit the new limit", bytes);
   if (const Micros us = overtaking_us(old, keeper, spec); us > 0) {
@@ -168,22 +185,12 @@ Version version_after(const Put& put, const Chain& chain) {
   return version;
 }
 
-// The machine of the sink that keeps the stage's real state, if the stage may run there. A spec with a hosted sink is
-// read only if it allows no other node then (analysis/state_host.h).
-std::optional<NodeIndex> keeper_running(const Plant& plant, const Spec& spec, std::size_t stage) {
-  if (!spec.attached || spec.stages[stage].state_bytes == 0) return std::nullopt;
-  const NodeIndex sink = keeper_of(spec, stage).node;
-  const NodeIndex machine = plant.is_hosted(sink) ? plant.nodes()[sink].hosts.front() : plant.home(sink);
-  return analysis::may_run(plant, spec.stages[stage], machine) ? std::optional(machine) : std::nullopt;
-}
-
-// The same, unless a copy stands behind the stage.
-std::optional<NodeIndex> only_machine_of(const Plant& plant, const Spec& spec, std::size_t stage) {
-  const std::optional<NodeIndex> machine = keeper_running(plant, spec, stage);
-  return machine && copy_before(spec, keeper_of(spec, stage).node).value_or(stage) == stage ? machine : std::nullopt;
-}
-
 }  // namespace
+
+bool has_state_on_one_machine(const Plant& plant, const Spec& spec) {
+  return std::ranges::any_of(stages_with_state(spec),
+                             [&](std::size_t stage) { return only_machine_of(plant, spec, stage).has_value(); });
+}
 
 // Only release 0.5.0 has admitted the first such spec.
 std::vector<NodeIndex> sinks_without_copy(const Plant& plant, const Chain& chain) {

@@ -13,6 +13,8 @@ class Ledger;
 // `interrupt`.
 RefusalPtr harm_to_state(const Ledger& ledger, const Step& step, bool is_timed);
 
+// Whether a stage with state may run on its sink's machine, with no copy behind it.
+bool has_state_on_one_machine(const Plant& plant, const Spec& spec);
 // The sinks for which the chain may have a state on one machine alone, since it has run so and has never had a copy.
 std::vector<NodeIndex> sinks_without_copy(const Plant& plant, const Chain& chain);
 // Keeps ChainRecord::sinks_without_copy.
