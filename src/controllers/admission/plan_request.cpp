@@ -232,10 +232,24 @@ void read_nominations(const ledger::Ledger& ledger, Request& request) {
   }
 }
 
+bool needs_other_room(const Spec& before, const Spec& spec) {
+  return spec.stages != before.stages || sources_of(spec) != sources_of(before);
+}
+
 // An edit keeps all of its chain's room, however little of that the new spec needs.
 bool could_free_room(const ledger::Put& put, const ChainPtr& present) {
-  return put.interrupt && present &&
-         (put.spec->stages != present->spec->stages || sources_of(*put.spec) != sources_of(*present->spec));
+  return put.interrupt && present && needs_other_room(*present->spec, *put.spec);
+}
+
+// A revoked chain tries the place that it has lost first. On a full plant no search is sure to find that again, and a
+// newer planner may ask for more room than the stored grant has. It is checked like a grant that a client has sent.
+void suggest_lost_place(const Plant& plant, const ChainPtr& present, ledger::Put& put) {
+  if (!present || present->committed().state != State::revoked || !put.suggested.value.empty()) return;
+  const Version& lost = present->committed();
+  const auto is_removed = [&](PartIndex part) { return !plant.has_part(part); };
+  const auto has_lost_a_part = [&](const GrantPtr& grant) { return any_part(plant, *grant, is_removed); };
+  if (!needs_other_room(*lost.spec, *put.spec) && std::ranges::none_of(lost.former_grants, has_lost_a_part))
+    put.suggested.value = lost.former_grants;
 }
 
 // An edit lets go at once of the standby or the fallbacks that the new spec does not ask for.
@@ -381,6 +395,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     put->seen_generation = request.present.back() ? request.present.back()->generation : 0;
     put->saw_it_displaced = request.present.back() && request.present.back()->state == State::displaced;
     if (!std::exchange(put->keeps, {}).empty() || !std::ranges::all_of(put->grants, is_open)) put->grants.clear();
+    suggest_lost_place(*tables.plant, request.present.back(), *put);
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }
   if (request.dry_run) read_conflicts(ledger, request);

@@ -12,8 +12,8 @@ GrantId newest_grant(const Version& version) {
 }  // namespace
 
 bool is_hurt(const Version& version) {
-  return version.state == State::displaced || version.state == State::revoked || version.protection_missing ||
-         version.standby_missing || version.degraded || !version.without.empty();
+  return is_out(version) || version.protection_missing || version.standby_missing || version.degraded ||
+         !version.without.empty();
 }
 
 std::vector<GrantPtr> lasting(std::span<const GrantPtr> grants) {
@@ -45,6 +45,17 @@ bool is_same_place(std::span<const GrantPtr> one, std::span<const GrantPtr> othe
   return std::ranges::is_permutation(one, other, [](const GrantPtr& a, const GrantPtr& b) {
     return a == b || (a->release_us == b->release_us && a->covers == b->covers && a->hops == b->hops);
   });
+}
+
+void note_lost_place(const Version& before, Version& after) {
+  if (!is_out(after) || !after.former_grants.empty() || after.generation != before.generation) return;
+  // A large failure displaces thousands at once. Most leave their homes, which need not be stored twice.
+  if (after.state == State::displaced && after.home.empty()) return;
+  if (!is_out(before)) {
+    after.former_grants = place_of(before);
+  } else if (after.state == State::revoked) {
+    after.former_grants = after.home;
+  }
 }
 
 void note_home(const Version& before, Version& after) {

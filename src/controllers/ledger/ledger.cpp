@@ -392,7 +392,10 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   }
   if (auto setback = draft.immediate ? setback_of(tables_, draft) : std::nullopt)
     setbacks_.emplace_back(draft.immediate->change, std::move(*setback));
-  if (before) note_home(before->committed(), draft.committed);
+  if (before) {
+    note_lost_place(before->committed(), draft.committed);
+    note_home(before->committed(), draft.committed);
+  }
   for (const Version* version : draft.all_versions()) CHECK(is_consistent(*version));
   return store_status(before, status_of(tables_, std::move(draft)), telling);
 }

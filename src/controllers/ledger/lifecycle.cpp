@@ -444,7 +444,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     version.standby_missing = lacks_its_standby(version, roster);
     keep_grants(tables, version, roster, grants);
   }
-  if (!version.protection_missing) version.former_grants.clear();
+  if (!version.protection_missing && !is_out(version)) version.former_grants.clear();
   keep_draining_grants(tables, version, grants);
   keep_fallbacks(tables, version, grants);
   if (!std::ranges::is_partitioned(grants, stays)) std::ranges::stable_partition(grants, stays);
