@@ -36,4 +36,20 @@ Frames that hang a model were [N2141](n2141-hanging-frames-take-every-process.md
 - *A running chain's bad frames, through its fallback.* Until the fallback's copy has had a frame, a crash on frames looks exactly like one by chance, as of a GPU. Promise 7 demands that the fallback gets the next frames after that, so it gets them after either. [Knowing a kill](u5-kill-looks-like-a-crash.md) does not help here.
 - *A standby, or the second copy of full protection.* It has no gap only because it works on each frame before anybody knows how its twin has fared. That includes a new recipe's first frame.
 
-Both need another promise or another process: a gap at each new spec, or copies that serve only the protected chain. A user gets the latter from a `program` name of its own.
+Both need another promise or another process.
+
+## So that pair is refused
+
+Release 0.6.0 only advised a second process. A tester, which is a model, then stopped a sound line with one camera's pictures, on two servers with default settings.
+
+**Fix.** A put is refused if a protected chain would share a program that it has on just two nodes with a chain that has it on no other, and one of that chain's copies has a single process (`ledger/shared_copies.h`).
+Whichever of the two comes second is refused. A chain may keep the programs that it has, so a dead process or an upgrade blocks no new recipe. `status` names such a pair as `sharing_last_processes`.
+
+| Option | Against |
+|---|---|
+| Withhold the fallback's frames after any crash with a frame in hand | It breaks promise 7 for a crash by chance, and does nothing for a standby. |
+| Refuse protection on every shared copy with one process | One process for each lane is the usual set-up. With a third copy, the other chains are repaired there, as after any crash. |
+
+**Tests.** `OnlyProcesses` in `tests/simulation/last_copy_test.cpp`.
+
+**What is left.** The pairs that `status` names. A chain whose `on` names only one or two of a protected chain's three or more copies is not looked after either.

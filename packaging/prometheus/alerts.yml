@@ -53,7 +53,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Chain {{ $labels.name }} keeps missing more than 0.1% of its cycles"}
       - alert: HollowmereChainAtRisk
-        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|without_state_copy|short_of_processes|on_degraded_links|cutting_frames|unconfirmed|no_way_back|timed_change_at_risk|timed_change_without_program"})
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="chain", kind=~"without_protection|without_standby|without_state_copy|short_of_processes|sharing_last_processes|on_degraded_links|cutting_frames|unconfirmed|no_way_back|timed_change_at_risk|timed_change_without_program"})
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Chain {{ $labels.name }} has less than it asked for"}

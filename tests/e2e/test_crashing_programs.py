@@ -13,9 +13,10 @@ SUPERVISOR = ["sh", "-c", 'for round in $(seq 1000); do "$@"; sleep 0.1; done', 
 
 
 class CrashingPrograms(harness.TestCase):
-    def begin(self, edges, homes, supervised=False, period_us=100_000):
+    def begin(self, edges, homes, supervised=False, period_us=100_000, spare_edges=0):
         """Starts the model on so many nodes, and the chain cN on the node homes[N]."""
-        layout = harness.plant(edges, cycle_us=period_us, slot_us=500, jitter={"host": {"table": [[40_000, 0]]}})
+        layout = harness.plant(edges + spare_edges, cycle_us=period_us, slot_us=500,
+                               jitter={"host": {"table": [[40_000, 0]]}})
         for part in layout["links"] + [node for node in layout["nodes"] if node["kind"] == "edge"]:
             part["jitter"] = "host"
         self.cluster = self.start(layout, controllers=1, agents=1)
@@ -54,6 +55,9 @@ class CrashingPrograms(harness.TestCase):
 
     def copies(self):
         return sum(one["processes"] for one in self.cluster.get("/v1/cluster")["programs"] if one["role"] == "stage")
+
+    def attention(self):
+        return [problem["kind"] for problem in self.cluster.get("/v1/cluster")["attention"]]
 
     def check_that_others_survive(self, mood, edges, copies):
         self.begin(edges, range(1, edges + 1))
@@ -107,11 +111,20 @@ class CrashingPrograms(harness.TestCase):
         self.check_that_a_fallback_is_spared("jams")
 
     def test_a_new_protected_chain_whose_recipe_hangs_the_model_leaves_a_copy_to_the_others(self):
-        """N1130"""
-        self.begin(2, [1, 2])
-        spec = self.cluster.status("c0")["spec"]
+        """N1130. It is admitted only beside a third copy, which has gone before its first frame."""
+        self.begin(2, [1, 2], spare_edges=1)
+        spec = {**self.cluster.status("c0")["spec"], "protection": "edge", "params": {"jams": True}}
         self.cluster.cli("retire", "c0")
-        self.cluster.put({**spec, "protection": "edge", "params": {"jams": True}})
+        for query in ({"dry_run": "true"}, {}):
+            self.assertIn("start two processes on each node", self.cluster.put(spec, expect=409, **query)["message"])
+        self.cluster.cli("cordon", "edge-3")
+        third = self.program("stage", "edge-3", "model")
+        wait_for(lambda: self.copies() == 3, "the third copy")
+        self.set_mood("cam-1", "skips")
+        self.cluster.put(spec)
+        third.terminate()
+        wait_for(lambda: "sharing_last_processes" in self.attention(), "the status to name the chain")
+        self.set_mood("cam-1", "")
         self.cluster.wait_state("c0", "revoked")
         wait_for(lambda: self.next_causes("c1", 15) == [None] * 15, "the other chain's results", timeout=20)
         self.assertEqual(self.copies(), 1)

@@ -12,6 +12,10 @@ using attachment::Role;
 using Kind = Breakdowns::Kind;
 using Words = Script::Words;
 
+void set_processes(Script& plant, std::size_t processes) {
+  for (const NodeIndex cell : {0, 1}) plant.set_program("m", edge_of(cell), {processes});
+}
+
 // The parameter says whether the model hangs. Otherwise it crashes.
 class LastCopy : public ::testing::TestWithParam<bool> {
  protected:
@@ -64,25 +68,18 @@ TEST_P(LastCopy, GetsNoDeadlyRecipeThroughAFallback) {
 using LastCopyOfOthers = LastCopy;
 INSTANTIATE_TEST_SUITE_P(Crashes, LastCopyOfOthers, ::testing::Values(false));
 
-// N1130
+// N1130. The spare processes with which it was admitted have gone before its first frame.
 TEST_P(LastCopyOfOthers, OutlivesANewProtectedChainWithADeadlyRecipe) {
   plant.admit(plant.line("other", "m", 1));
+  plant.stop_line(camera_of(0));
+  set_processes(plant, 2);
   ASSERT_FALSE(plant.put(protected_line(kDeadly)).refusal);
+  set_processes(plant, 1);
+  plant.start_line(camera_of(0));
   plant.run(4 * kSecond);
   EXPECT_EQ(copies(), 1);
   EXPECT_EQ(plant.status("c")->state, State::revoked);
   EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
-}
-
-// The standby works on the first frame before anybody knows how its twin has fared.
-TEST_P(LastCopyOfOthers, OutlivesANewChainWithAStandbyAndADeadlyRecipe) {
-  plant.admit(plant.line("other", "m", 1));
-  Spec spec = plant.line("c", "m");
-  spec.standby = true;
-  spec.params = kDeadly;
-  ASSERT_FALSE(plant.put(spec).refusal);
-  plant.run(4 * kSecond);
-  expected_failure("N1130", copies() == 1);
 }
 
 // N1782
@@ -141,6 +138,76 @@ TEST_P(LastProcess, OutlivesTheDeadlyPicturesOfAProtectedChain) {
   EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
 }
 
+// N1130. Each copy has one process, so the deadly frames of "c" would reach the last. The parameter says whether that
+// chain has a standby. Otherwise it has a fallback.
+class OnlyProcesses : public ::testing::TestWithParam<bool> {
+ protected:
+  OnlyProcesses() {
+    set_processes(plant, 1);
+    guarded.standby = GetParam();
+    guarded.protection = GetParam() ? Protection::none : Protection::edge;
+  }
+
+  static void expect_refusal(const RefusalPtr& refusal) {
+    ASSERT_TRUE(refusal);
+    EXPECT_EQ(refusal->reason, Reason::path_unhealthy);
+    EXPECT_THAT(refusal->message,
+                ::testing::HasSubstr("chain c crashed m, they would do so on both nodes and stop other"));
+  }
+  void expect_other_outlives_deadly_pictures() {
+    Programs& programs = plant.agents.programs;
+    programs.on_work = [&](const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done) {
+      if (program.role != Role::stage || turn.instance.chain != "c") return;
+      done = {.tag = turn.tag, .cause = attachment::Cause::absent, .has_died = true};
+      plant.world.after(run_time_of("m") + 100,
+                        [&programs, program] { programs.set(program, {programs.state_of(program).processes - 1}); });
+    };
+    plant.run(4 * kSecond);
+    EXPECT_EQ(plant.hears("other", kSecond), Words{"m"});
+  }
+
+  Script plant;
+  Spec guarded = plant.line("c", "m");
+  Spec other = plant.line("other", "m", 1);
+};
+INSTANTIATE_TEST_SUITE_P(FallbackOrStandby, OnlyProcesses, ::testing::Bool());
+
+TEST_P(OnlyProcesses, TakeNoProtectedChainBesideAnotherUntilEachHasASecond) {
+  plant.admit(other);
+  expect_refusal(plant.put(guarded).refusal);
+  plant.set_program("m", edge_of(0), {2});
+  expect_refusal(plant.put(guarded).refusal);
+  set_processes(plant, 2);
+  plant.admit(guarded);
+  expect_other_outlives_deadly_pictures();
+}
+
+TEST_P(OnlyProcesses, TakeNoChainBesideAProtectedOneUntilAThirdNodeHasTheProgram) {
+  plant.admit(guarded);
+  expect_refusal(plant.put(other).refusal);
+  plant.start_model("m", edge_of(2));
+  plant.admit(other);
+  expect_other_outlives_deadly_pictures();
+}
+
+TEST_P(OnlyProcesses, LetNeitherComeInOneChangeoverNorByANewSpec) {
+  expect_refusal(plant.changeover({plant.step(guarded), plant.step(other)}).refusal);
+  plant.admit(other);
+  plant.admit(plant.line("c", "m"));
+  expect_refusal(plant.put(guarded).refusal);
+  EXPECT_FALSE(plant.changeover({plant.step(guarded), ledger::Retire{"other"}}).refusal);
+}
+
+TEST_P(OnlyProcesses, StillLetTheChainsThatTheyHaveChange) {
+  set_processes(plant, 2);
+  plant.admit(guarded);
+  plant.admit(other);
+  set_processes(plant, 1);
+  guarded.params = other.params = R"({"threshold":1})";
+  plant.admit(guarded);
+  plant.admit(other);
+}
+
 std::ptrdiff_t misses_of(const Script& plant) {
   return std::ranges::count_if(plant.agents.programs.log_of("c").heard,
                                [](const Programs::Frame& frame) { return frame.cause != attachment::Cause::none; });
@@ -149,7 +216,7 @@ std::ptrdiff_t misses_of(const Script& plant) {
 // N1831. The copy overruns on another chain's frames too, so that says nothing of the new spec.
 TEST(SickCopy, DoesNotKeepANewSpecFromItsFallback) {
   Script plant;
-  for (const NodeIndex cell : {0, 1}) plant.start_model("m", edge_of(cell));
+  set_processes(plant, 2);
   Spec spec = plant.line("c", "m");
   spec.protection = Protection::edge;
   ASSERT_FALSE(plant.changeover({plant.step(spec)}, plant.instant_in(2 * kSecond)).refusal);
@@ -158,6 +225,7 @@ TEST(SickCopy, DoesNotKeepANewSpecFromItsFallback) {
   Spec other = plant.line("other", "m", 1);
   other.stages[0].on = {edge};
   plant.admit(other);
+  set_processes(plant, 1);
   plant.run(instant - 100 * kMillisecond - plant.world.now());
   plant.agents.programs.set({Role::stage, plant.plant->nodes()[edge].id, "m"}, {1, Mood::overrunning});
   plant.run(kSecond);

@@ -14,6 +14,7 @@
 #include "ledger/crowded_out.h"
 #include "ledger/drained_hosts.h"
 #include "ledger/kept_chains.h"
+#include "ledger/shared_copies.h"
 #include "ledger/state_rules.h"
 #include "model/graph.h"
 #include "model/hosts.h"
@@ -210,6 +211,14 @@ void read_kept_chains(const ledger::Ledger& ledger, Request& request) {
   }
 }
 
+// For a dry run.
+void read_shared_copies(const ledger::Ledger& ledger, Request& request) {
+  for (std::size_t index = 0; const RefusalPtr& refusal : ledger::unsafe_sharing(ledger, request.decide)) {
+    if (!request.mismatches[index]) request.mismatches[index] = refusal;
+    ++index;
+  }
+}
+
 // A request that comes back to its nomination, perhaps at another controller, takes the grants that were kept for it.
 void read_nominations(const ledger::Ledger& ledger, Request& request) {
   const std::vector<ledger::NominationPtr> nominations = ledger.nominations_of(request.decide);
@@ -398,8 +407,11 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
     suggest_lost_place(*tables.plant, request.present.back(), *put);
     if (!std::ranges::all_of(put->suggested.value, takes)) put->suggested.value.clear();
   }
-  if (request.dry_run) read_conflicts(ledger, request);
-  if (request.dry_run) read_kept_chains(ledger, request);
+  if (request.dry_run) {
+    read_conflicts(ledger, request);
+    read_kept_chains(ledger, request);
+    read_shared_copies(ledger, request);
+  }
   decide.moves.clear();
   read_nominations(ledger, request);
   decide.plant_version = tables.plant_version;

@@ -15,6 +15,7 @@
 #include "api/timed.h"
 #include "api/timings.h"
 #include "base/wall_clock.h"
+#include "ledger/shared_copies.h"
 #include "ledger/state_rules.h"
 #include "ledger/suspension.h"
 #include "model/waits.h"
@@ -229,6 +230,20 @@ std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tabl
   };
 }
 
+// Admission makes no such pair of chains. A lost process or node does, and an older release has.
+std::function<bool(const Chain&)> endangers_others(const ledger::Tables& tables, std::span<const ChainPtr> attached) {
+  const auto copies = std::make_shared<ledger::SharedCopies>(tables);
+  for (const ChainPtr& chain : attached) {
+    if (!chain->over()) copies->add(*chain->spec);
+  }
+  return [copies](const Chain& chain) {
+    for (std::size_t stage = 0; !chain.over() && stage < chain.spec->stages.size(); ++stage) {
+      if (copies->victim_of(*chain.spec, stage)) return true;
+    }
+    return false;
+  };
+}
+
 // Only stored data has such a grant, and it is replaced as soon as there is room.
 bool cuts_frames(const Chain& chain) {
   return std::ranges::any_of(chain.grants,
@@ -286,6 +301,8 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
        }},
       {"short_of_processes", false, "with too few processes of a program",
        is_short_of_processes(tables, census.of_note)},
+      {"sharing_last_processes", false, "with protection, whose frames could crash the last process of other chains",
+       endangers_others(tables, census.of_note)},
       {"on_degraded_links", false, "on degraded links", [](const Chain& chain) { return chain.degraded.has_value(); }},
       {"on_draining_parts", false, "still on draining parts", is_on_draining_part(tables)},
       {"cutting_frames", false, "with an old grant that cuts frames", cuts_frames},

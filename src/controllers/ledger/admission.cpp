@@ -12,6 +12,7 @@
 #include "ledger/kept_chains.h"
 #include "ledger/ledger.h"
 #include "ledger/old_room.h"
+#include "ledger/shared_copies.h"
 #include "ledger/state_rules.h"
 #include "ledger/timed_phase.h"
 #include "model/state.h"
@@ -54,8 +55,7 @@ RefusalPtr untimely(const Tables& tables, const Decide& decide, const Instant& a
   if (wish.put != nullptr && (!wish.is_met || wish.supersedes))
     notice_us = std::max(notice_us, notice_for(*wish.put->spec));
   // The running spec is about to stop for a new one, and the line would stand unless that gets a frame.
-  if (wish.chain && !wish.is_met)
-    notice_us = std::max(notice_us, first_ordered_frame_us(*wish.chain) - tables.time_us);
+  if (wish.chain && !wish.is_met) notice_us = std::max(notice_us, first_ordered_frame_us(*wish.chain) - tables.time_us);
   if (left_us > notice_us + startup_us) return nullptr;
   if (left_us < 0 || (wish.put == nullptr && !wish.chain)) return too_late("that time has passed");
   return too_late(fmt::format("that time is {:.1f} s away, and chain {} needs {:.1f} s to get ready",
@@ -253,6 +253,10 @@ std::optional<Outcome> Ledger::objection(const Decide& decide, const Wishes& wis
     // The planner may have missed room that was freed before the client asked.
     if (decide.basis && *decide.basis != tables_.openings) return again;
     return Outcome{.refusal = put->refusal, .refused_step = index};
+  }
+  for (std::uint32_t index = 0; const RefusalPtr& refusal : unsafe_sharing(*this, decide)) {
+    if (refusal) return Outcome{.refusal = refusal, .refused_step = index};
+    ++index;
   }
   for (std::size_t index = 0; index < decide.steps.size(); ++index) {
     const Put* put = std::get_if<Put>(&decide.steps[index]);
