@@ -1,7 +1,6 @@
 # A line-scan camera: 512 lines of 4,096 pixels, 20 times a second.
 id: line
 attached: true
-readmit: true
 period_us: 50000
 release_us: 0
 deadline_us: 100000

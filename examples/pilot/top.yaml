@@ -1,7 +1,6 @@
 # A camera of 1,920 by 1,080 pixels, 30 times a second. The PLC rejects each defect once, and the archive keeps its picture.
 id: top
 attached: true
-readmit: true
 rate_hz: 30
 trigger_us: 0
 deadline_us: 100000

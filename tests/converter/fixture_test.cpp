@@ -39,7 +39,10 @@ void expect_same(const Chain& found, const Chain& served) {
   SCOPED_TRACE(served.id());
   EXPECT_EQ(found.state, served.state);
   EXPECT_EQ(found.revision, served.revision);
-  EXPECT_EQ(*found.spec, *served.spec);
+  // Those releases gave `readmit` only to a chain that asked for it, and a stored chain keeps what it has.
+  Spec stored = *served.spec;
+  stored.readmit = stored.readmit && stored.written.has(Written::readmit);
+  EXPECT_EQ(*found.spec, stored);
   const auto budget = [](const Holding& holding) { return std::tie(holding.grant->release_us, holding.grant->hops); };
   EXPECT_TRUE(std::ranges::equal(found.grants, served.grants, {}, budget, budget));
 }

@@ -13,6 +13,11 @@ SERVED = {status["id"]: status for status in json.loads((FIXTURE / "ledger.json"
 AT_REST = SERVED.keys() - {"on-trial", "timed", "waiting"}
 
 
+def as_shown(spec):
+    """A stored attached chain does not gain `readmit`, and says so now that this is not the default."""
+    return {"readmit": False, **spec} if spec.get("attached") else spec
+
+
 def bookings(status):
     return [(one["release_us"], one["hops"]) for one in status["grants"] + status.get("fallbacks", [])]
 
@@ -35,7 +40,8 @@ class StoredPassivePlant(harness.TestCase):
         found = {status["id"]: status for status in cluster.verify()["chains"]}
         self.assertEqual(found.keys(), SERVED.keys())
         for name in names:
-            self.assertEqual((found[name]["state"], found[name]["spec"]), ("running", SERVED[name]["spec"]), name)
+            self.assertEqual((found[name]["state"], found[name]["spec"]),
+                             ("running", as_shown(SERVED[name]["spec"])), name)
             self.assertEqual(bookings(found[name]), bookings(SERVED[name]), name)
         self.assertGreater(cluster.get("/v1/cluster")["feature_version"], 5)
 
@@ -52,7 +58,7 @@ class StoredPassivePlant(harness.TestCase):
         self.assertEqual(cluster.wait_state("on-trial", "running")["spec"]["stages"][0]["program"], "good")
         self.assertEqual(cluster.status("waiting")["change_id"], SERVED["waiting"]["change_id"])
         timed = cluster.status("timed")  # its time may have come by today's date
-        self.assertEqual(timed.get("next", timed)["spec"], SERVED["timed"]["next"]["spec"])
+        self.assertEqual(timed.get("next", timed)["spec"], as_shown(SERVED["timed"]["next"]["spec"]))
         for controller in cluster.manifest["controllers"]:
             kept = Path(controller["data_dir"], "before-upgrade-1/snapshot")
             self.assertEqual(kept.read_bytes(), (FIXTURE / "data/snapshot").read_bytes())

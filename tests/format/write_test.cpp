@@ -40,6 +40,21 @@ TEST(Writing, ASpecShowsExactlyWhatWasSent) {
   }
 }
 
+TEST(Writing, AnAttachedChainHasReadmitUnlessItSaysOtherwise) {
+  EXPECT_FALSE(spec_of(parse_json(kSpec))->readmit);
+  boost::json::value sent = edited(kSpec, "/stages", "[]");
+  sent.as_object()["attached"] = true;
+  Spec spec = *spec_of(sent);
+  EXPECT_TRUE(spec.readmit);
+  EXPECT_EQ(parse_json(written(write_spec, spec)), sent);
+
+  // As release 0.6.0 has stored the same file.
+  spec.readmit = false;
+  sent.as_object()["readmit"] = false;
+  EXPECT_EQ(parse_json(written(write_spec, spec)), sent);
+  EXPECT_EQ(*spec_of(sent), spec);
+}
+
 TEST(Writing, EveryKindOfEventReadsBackTheSame) {
   for (const std::string& line : std::initializer_list<std::string>{
            R"({"at_ms":0,"op":"put","chain":{"id":"c","source":"plc","sink":"plc","deadline_us":9,"bytes":1}})",

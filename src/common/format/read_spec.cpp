@@ -282,6 +282,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
                 [&](const Field& field) { spec.priority = field.integer<std::uint8_t>(0, 9); });
   read.optional("standby", Written::standby, [&](const Field& field) { spec.standby = field.boolean(); });
   read.optional("labels", Written::labels, [&](const Field& field) { spec.labels = read_chain_labels(field); });
+  spec.readmit = spec.attached;  // a real line must come back by itself after a loss of power
   read.optional("readmit", Written::readmit, [&](const Field& field) { spec.readmit = field.boolean(); });
   read.optional("params", [&](const Field& field) { spec.params = read_params(field); });
   const bool knows_protection = read.optional("protection", Written::protection, [&](const Field& field) {

@@ -109,7 +109,7 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     put(out, R"(,"protection":)", kLevels.at(static_cast<std::size_t>(spec.protection)));
   }
   if (spec.survival_us) put(out, R"(,"survival_us":)", *spec.survival_us);
-  if (spec.readmit || written.has(Written::readmit)) put(out, R"(,"readmit":)", spec.readmit);
+  if (spec.readmit != spec.attached || written.has(Written::readmit)) put(out, R"(,"readmit":)", spec.readmit);
   if (!spec.labels.empty() || written.has(Written::labels)) {
     out += R"(,"labels":{)";
     for (const ChainLabel& label : spec.labels) {

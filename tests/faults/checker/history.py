@@ -7,7 +7,7 @@ from math import inf
 from checker.faults import Faults
 from checker.operations import Operation
 from checker.shares import Shares
-from checker.specs import mark
+from checker.specs import mark, readmits
 from checker.statuses import is_given_up, is_live, is_switch, is_waiting, same_status, time_of, unix
 from checker.topology import Paths
 
@@ -21,7 +21,7 @@ def _specs_put(shares, before, status):
     if is_waiting(status) or is_switch(before, status) or shares.goes_back(before, status):
         return
     may_come_back = before and before["state"] == "revoked" and (
-        before["spec"].get("readmit") or before["revision"] in shares.shown_at and "reserved" in before)
+        readmits(before["spec"]) or before["revision"] in shares.shown_at and "reserved" in before)
     if not before or mark(before["spec"]) != mark(status["spec"]) or (
             is_live(status) > is_live(before) and not may_come_back):
         yield status["spec"]

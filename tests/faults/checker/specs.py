@@ -11,6 +11,11 @@ def is_doomed(spec):
     return "doomed" in spec.get("labels", {})
 
 
+def readmits(spec):
+    """Its chain comes back by itself after a revocation."""
+    return spec.get("readmit", spec.get("attached", False))
+
+
 def period_us(plant, spec):
     """The time between two cycles, as the sink counts them."""
     return 1e6 / spec["rate_hz"] if "rate_hz" in spec else spec.get("period_us", plant["cycle_us"])

@@ -7,7 +7,7 @@ from checker.faults import DEAF, FAILED_S, SUSPECT_S, begun
 from checker.rules import Violation
 from checker.rules.diary import whole_histories
 from checker.rules.repairs import NOTICED_S, REPAIR_S
-from checker.specs import mark
+from checker.specs import mark, readmits
 from checker.statuses import is_live, is_revocation, new_grants, present
 
 # The work that a fault or a drain began can end this long after it, since the controllers may be away meanwhile.
@@ -124,7 +124,7 @@ class _Wear:
         if self.lacking:
             self.lacked_at = at
         lacks = status["state"] != "retired" and (
-            status["spec"].get("readmit") if status["state"] == "revoked" else
+            readmits(status["spec"]) if status["state"] == "revoked" else
             status.get("protection_missing") or status.get("standby_missing") or status.get("without"))
         (self.lacking.add if lacks else self.lacking.discard)(status["id"])
         if lacks or status["state"] == "displaced" or status.get("degraded"):

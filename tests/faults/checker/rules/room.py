@@ -6,6 +6,7 @@ from itertools import groupby
 
 from checker.faults import PARTIAL, begun, describe
 from checker.rules import Violation
+from checker.specs import readmits
 from checker.statuses import is_live, new_paths, parts_of, present, spec_of
 
 PROBE = "-probe"  # ends the id in a dry run of a waiting chain's spec
@@ -74,7 +75,7 @@ def room_goes_to_the_right_chain(history):
 
 def waits_for_room(status):
     lacks = status.get("protection_missing") or status.get("standby_missing") or status.get("without")
-    return "next" not in status and bool(status["spec"].get("readmit") if status["state"] == "revoked" else lacks)
+    return "next" not in status and bool(readmits(status["spec"]) if status["state"] == "revoked" else lacks)
 
 
 def waiting_chains_get_free_room(history):
