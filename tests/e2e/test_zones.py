@@ -192,6 +192,28 @@ class Live(harness.TestCase):
                              for grant in status["grants"] + status["fallbacks"]), "the room to be left")
         cluster.verify()
 
+    def test_each_of_two_full_rooms_is_drained_once_protection_may_be_given_up(self):
+        cluster = self.start(rooms(ROOMS[:2]), controllers=1, agents=1, traffic=0)
+        for index in range(20):
+            cluster.put(chain(f"c{index}"), wait="running")
+        cluster.put(chain("too-many"), expect=409)
+        no_drain = {"action": "cordon", "zones": ["east"], "give_up_protection": True}
+        cluster.call("POST", "/v1/maintenance", no_drain, 400)
+        for room, other in (ROOMS[:2], ROOMS[1::-1]):
+            self.wait_protected(cluster)
+            cluster.cli("drain", "--zone", room, "--dry-run", "--give-up-protection")
+            stuck = cluster.cli_json("drain", "--zone", room, expect=3)["stuck"]
+            self.assertEqual(["--give-up-protection" in one["message"] for one in stuck], [True] * 20)
+            drained = cluster.cli_json("drain", "--zone", room, "--give-up-protection")
+            self.assertEqual({(part["mode"], part["give_up_protection"]) for part in drained["parts"]},
+                             {("draining", True)})
+            for status in cluster.get("/v1/ledger")["chains"]:
+                self.assertEqual((status["state"], status["protection_missing"]), ("running", True))
+                self.assertEqual({room_of(one) for one in status["grants"] + status.get("fallbacks", [])}, {other})
+            cluster.cli("uncordon", "--zone", room)
+        self.wait_protected(cluster)
+        cluster.verify()
+
     def test_what_if_and_explain_name_the_zones(self):
         cluster = self.start_protected(rooms(), 1)
         room = room_of(cluster.status("c0")["grants"][0])

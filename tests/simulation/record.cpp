@@ -186,7 +186,7 @@ void Record::note_features(const ledger::StatusChange& change, const ledger::Com
   note_if(decide != nullptr && decide->changeover, Feature::changeover);
   note_if(decide != nullptr && !decide->moves.empty() && decide->moves.front().purpose == Purpose::rebalance,
           decide != nullptr && decide->steps.empty() ? Feature::rebalance : Feature::make_room);
-  const auto is_drained = [&](PartIndex part) { return tables().health[part].mode == Mode::draining; };
+  const auto is_drained = [&](PartIndex part) { return is_draining(tables().health[part].mode); };
   for (const Holding& holding : after.grants)
     note_if(any_part(ledger_.plant(), *holding.grant, is_drained), Feature::drain);
 }

@@ -62,7 +62,9 @@ class Haste {
     }
     if (const Holding* holding = world_.percent(60) ? any_grant() : nullptr) {
       drained_.push_back(part_of(world_.any_of(holding->grant->hops).resource));
-      scene_.clients.send({ledger::SetMode{{drained_.back()}, Mode::draining}});
+      const bool may_unprotect = world_.chance_for("kind of drain").percent(30);
+      scene_.clients.send(
+          {ledger::SetMode{{drained_.back()}, may_unprotect ? Mode::draining_unprotected : Mode::draining}});
     }
   }
 

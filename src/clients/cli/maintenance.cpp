@@ -127,7 +127,9 @@ int drain(const Arguments& arguments) {
   client::Client client(settings_of(arguments));
   const json::object parts = parts_of(arguments, client);
   const json::array sharers = others_of_their_agents(client, parts);
-  json::value begun = post(client, "/v1/maintenance", parts, "action", "drain");
+  json::object body = parts;
+  if (arguments.has("--give-up-protection")) body["give_up_protection"] = true;
+  json::value begun = post(client, "/v1/maintenance", body, "action", "drain");
   begun.as_object().erase("untested");  // those are not of this drain
   json::value progress = waits ? await_drain(client, begun, timeout_us) : begun;
   if (!sharers.empty()) progress.as_object()["same_agent"] = sharers;
@@ -149,6 +151,8 @@ const Registration kDrain({
     "drain",
     "Cordon nodes or links, and move their chains away with no lost cycle; it never revokes",
     naming_parts({{"--dry-run", "Only say which chains would be stuck", Option::flag},
+                  {"--give-up-protection", "Let chains leave without their protection or standby until uncordon",
+                   Option::flag},
                   kMessage,
                   {"--no-wait", "Return as soon as it has begun", Option::flag},
                   {"--timeout", "How long to wait; the drain goes on afterwards", Option::optional, "10m"}}),

@@ -179,8 +179,10 @@ int forecast(const Arguments& arguments, bool drain) {
   const PlantPtr other = drain ? nullptr : other_plant_of(arguments);
   client::Client client(settings_of(arguments));
   json::object body = parts_of(arguments, client, other);
-  body["drain"] = drain;
-  json::value outlook = ask_about(client, other, "/v1/what-if", body);
+  json::object question = body;
+  question["drain"] = drain;
+  if (drain && arguments.has("--give-up-protection")) question["give_up_protection"] = true;
+  json::value outlook = ask_about(client, other, "/v1/what-if", question);
   // The agents of another plant are not known.
   const json::array sharers = other ? json::array() : others_of_their_agents(client, body);
   if (!sharers.empty()) outlook.as_object()["same_agent"] = sharers;

@@ -218,6 +218,7 @@ struct Version {
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
   // While protection is missing: the grants and fallbacks that last gave it all. No search is sure to find them again.
+  // While it is displaced or revoked: the place that it has lost (ledger/home.h).
   std::vector<GrantPtr> former_grants;
   std::vector<GrantPtr> home;  // see ledger/home.h
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.

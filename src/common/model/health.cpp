@@ -11,7 +11,7 @@ std::string_view name_of(Condition condition) {
 }
 
 std::string_view name_of(Mode mode) {
-  static constexpr std::array<std::string_view, 3> kNames{"open", "cordoned", "draining"};
+  static constexpr std::array<std::string_view, 4> kNames{"open", "cordoned", "draining", "draining"};
   return kNames.at(static_cast<std::size_t>(mode));
 }
 

@@ -31,12 +31,15 @@ constexpr bool is_out_of_touch(Condition condition) {
   return condition == Condition::unreachable || condition == Condition::unheard;
 }
 
-// What an operator has asked for.
+// What an operator has asked for. Each goes further than the one before.
 enum class Mode : std::uint8_t {
   open,
-  cordoned,  // no new grants
-  draining,  // and its chains move away where they can
+  cordoned,              // no new grants
+  draining,              // and its chains move away where they can
+  draining_unprotected,  // even if that costs them their protection or their standby; users see it as `draining`
 };
+
+constexpr bool is_draining(Mode mode) { return mode >= Mode::draining; }
 
 std::string_view name_of(Condition condition);
 std::string_view name_of(Mode mode);

@@ -125,11 +125,13 @@ std::size_t count_parts(const Plant& plant) {
 
 void post_what_if(Call& call) {
   within_budget(call, [](Call& call, const ledger::View& view) {
-    const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain", "plant"});
+    const Fields body(Field(call.json()), {"nodes", "links", "zones", "drain", "give_up_protection", "plant"});
     Subject subject(body, view);
     const std::vector<PartIndex> parts = read_parts(body, subject.plant());
     const bool drain = body.flag("drain");
-    repair::Forecast forecast = repair::what_if(subject.tables(*call.progress), parts, drain, call.progress.get());
+    const Mode mode = read_kind_of_drain(body, drain ? Mode::draining : Mode::open);
+    repair::Forecast forecast =
+        repair::what_if(subject.tables(*call.progress), parts, drain, call.progress.get(), mode);
     std::ranges::sort(forecast.gaps, {}, [](const auto& gap) -> const std::string& { return gap.chain->id(); });
     call.answer(json([&](Object& out) {
       subject.describe(out);

@@ -142,6 +142,8 @@ void write_entry(std::string& text, const HistoryEntry& entry, const Plant& plan
   if (entry.role) add_interruption(out, entry);
   if (entry.kind == HistoryEntry::verdict) out.add("condition", name_of(entry.condition));
   if (entry.kind == HistoryEntry::mode_set) out.add("mode", name_of(entry.mode));
+  if (entry.kind == HistoryEntry::mode_set && entry.mode == Mode::draining_unprotected)
+    out.add("give_up_protection", true);
 }
 
 void write_outage(std::string& text, const Outage& outage, const Plant& plant) {

@@ -77,9 +77,8 @@ void answer_progress(Call& call, const ledger::Tables& tables, const std::vector
   auto riders = chains_by_part(tables, parts);
   add_hosted(tables, parts, riders);
   std::vector<PartIndex> draining;
-  std::ranges::copy_if(parts, std::back_inserter(draining), [&](PartIndex part) {
-    return tables.health[part].mode == Mode::draining && riders.contains(part);
-  });
+  std::ranges::copy_if(parts, std::back_inserter(draining),
+                       [&](PartIndex part) { return is_draining(tables.health[part].mode) && riders.contains(part); });
   std::vector<ChainPtr> moving;
   absl::flat_hash_set<ChainPtr> listed;
   for (const PartIndex part : draining) {
@@ -123,13 +122,17 @@ std::string as_named(const Fields& body) {
 void set_mode(Call& call, const WriteOptions& options) {
   call.json();
   call.with_plant([=](Call& call, const PlantPtr& plant) {
-    const Fields body(Field(call.json()), {"action", "nodes", "links", "zones"});
+    const Fields body(Field(call.json()), {"action", "nodes", "links", "zones", "give_up_protection"});
     constexpr std::array kModes{Mode::cordoned, Mode::draining, Mode::open};
-    const ledger::SetMode set{.parts = read_parts(body, *plant),
-                              .mode = kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})]};
+    const ledger::SetMode set{
+        .parts = read_parts(body, *plant),
+        .mode = read_kind_of_drain(body, kModes[body.get("action").one_of({"cordon", "drain", "uncordon"})])};
     // A name may stand for other parts by the time of a retry, so a request is known by its names. Release 0.5.0 did
     // that only for one with zones.
-    const auto describe = [&](const std::string& parts) { return fmt::format("mode {} {}", name_of(set.mode), parts); };
+    const auto describe = [&](const std::string& parts) {
+      return fmt::format("mode {} {}{}", name_of(set.mode), parts,
+                         set.mode == Mode::draining_unprotected ? " unprotected" : "");
+    };
     controller::Write write = options.write(
         set, [&] { return describe(body.find("zones") ? as_named(body) : fmt::to_string(fmt::join(set.parts, ","))); });
     if (write.command.claim) write.command.claim = options.with_details(options.claim(describe(as_named(body))));
@@ -158,6 +161,12 @@ std::vector<PartIndex> read_parts(const Fields& body, const Plant& plant) {
   if (parts.empty()) throw InputError("name at least one of nodes, links or zones", "nodes");
   sort_and_drop_repeats(parts);
   return parts;
+}
+
+Mode read_kind_of_drain(const Fields& body, Mode mode) {
+  if (!body.flag("give_up_protection")) return mode;
+  if (mode != Mode::draining) body.get("give_up_protection").fail("is only for a drain");
+  return Mode::draining_unprotected;
 }
 
 void add_ids(Object& out, std::string_view name, std::vector<ChainPtr> chains) {

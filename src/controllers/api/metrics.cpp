@@ -153,7 +153,7 @@ void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& surv
     if (!tables.plant->has_part(part)) continue;
     Kind& kind = kinds[is_link_part(part) ? 1 : 0];
     ++kind.conditions.at(static_cast<std::size_t>(tables.health[part].condition));
-    ++kind.modes.at(static_cast<std::size_t>(tables.health[part].mode));
+    ++kind.modes.at(static_cast<std::size_t>(std::min(tables.health[part].mode, Mode::draining)));
     kind.fullest = kind.fullest.or_fuller(survey.loads[part]);
   }
   out.gauge("parts", "Nodes and links by condition.");

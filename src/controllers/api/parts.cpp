@@ -64,7 +64,7 @@ std::vector<PartIndex> parts_of_note(const ledger::Tables& tables) {
 
 std::vector<PartIndex> draining_parts(const ledger::Tables& tables) {
   std::vector<PartIndex> parts = parts_of_note(tables);
-  std::erase_if(parts, [&](PartIndex part) { return tables.health[part].mode != Mode::draining; });
+  std::erase_if(parts, [&](PartIndex part) { return !is_draining(tables.health[part].mode); });
   return parts;
 }
 
@@ -74,6 +74,7 @@ void add_part(Object& out, const ledger::Tables& tables, PartIndex part) {
       .add("condition", name_of(health.condition))
       .add("mode", name_of(health.mode))
       .add("since_us", health.since_us);
+  if (health.mode == Mode::draining_unprotected) out.add("give_up_protection", true);
   if (health.condition == Condition::unwatched || !has_witness(*tables.plant, part)) out.add("watched", false);
 }
 

@@ -21,7 +21,7 @@ RefusalPtr refusal_for(const Tables& tables, const Spec& spec, const Chain* pres
   for (const NodeIndex end : ends_of(spec)) {
     if (!plant.has_part(node_part(end)) || plant.ports(end).size() < 2) continue;
     const PartIndex host = node_part(plant.home(end));
-    if (tables.health[host].mode != Mode::draining || (present != nullptr && has_end(*present, end))) continue;
+    if (!is_draining(tables.health[host].mode) || (present != nullptr && has_end(*present, end))) continue;
     Refusal refusal{.reason = Reason::path_unhealthy, .part = host};
     refusal.message =
         fmt::format("{} lives in the agent of {}, which is drained", plant.nodes()[end].id, plant.part_id(host));

@@ -356,13 +356,39 @@ bool lacks_its_standby(const Version& version, const Roster& roster) {
                                    (is_relied_on(version, roster) && !roster.complete()));
 }
 
+void let_go_of_spares(const Tables& tables, Version& version, const std::vector<GrantId>& spares) {
+  const auto is_spare = [&](const Holding& holding) { return std::ranges::count(spares, holding.id) > 0; };
+  std::erase_if(version.grants, [&](const Holding& one) { return is_spare(one) && one.phase == Phase::installing; });
+  for (Holding& holding : version.grants) {
+    const Micros overlap_us = (holding.grant->is_fallback() ? 1 : 2) * Cycles(*holding.grant).length_us();
+    if (is_spare(holding)) holding = drained_from(holding, tables.time_us + overlap_us);
+  }
+}
+
+// Whether the chain can count on that grant: it runs, or has only no frames to start with.
+bool is_dependable(const Version& version, const Ranked& one) {
+  return one.is_sound() && (one.active() || (one.holding->phase == Phase::installing && is_idle(version)));
+}
+
+// If the drain allows that, a standby, a second copy or a fallback leaves its part whatever the chain then lacks.
+void give_up_spares(const Tables& tables, Version& version) {
+  if (tables.closed_parts == 0 || !asks_for_protection(*version.spec)) return;
+  const Roster roster(tables, version);
+  if (roster.kept == 0 || !is_dependable(version, roster.grants[0])) return;
+  const std::vector<const Holding*> family =
+      family_of(tables, version, roster.kept_grants(), [](const Ranked&) { return true; });
+  std::vector<GrantId> spares;
+  for (const Holding* holding : family) {
+    if (stays(*holding) && must_leave_unprotected(tables, *holding->grant)) spares.push_back(holding->id);
+  }
+  let_go_of_spares(tables, version, spares);
+}
+
 // A second copy or a fallback leaves a part that is being drained once the chain is protected without it.
 void shed_evacuated_spares(const Tables& tables, Version& version) {
   if (tables.closed_parts == 0 || !is_protected(version)) return;
   const Roster roster(tables, version);
-  const auto counts = [&](const Ranked& one) {
-    return one.is_sound() && (one.active() || (one.holding->phase == Phase::installing && is_idle(version)));
-  };
+  const auto counts = [&](const Ranked& one) { return is_dependable(version, one); };
   if (roster.kept == 0 || !counts(roster.grants[0])) return;
   std::vector<const Holding*> family;
   std::vector<GrantId> spares;
@@ -374,13 +400,8 @@ void shed_evacuated_spares(const Tables& tables, Version& version) {
     if (family.empty()) family = family_of(tables, version, roster.kept_grants(), counts);
     if (is_copy || std::ranges::count(family, holding.twin, &Holding::id) > 0) spares.push_back(holding.id);
   }
-  if (spares.empty() || !exposure_of(tables, version, family).missing.empty()) return;
-  const auto is_spare = [&](const Holding& holding) { return std::ranges::count(spares, holding.id) > 0; };
-  std::erase_if(version.grants, [&](const Holding& one) { return is_spare(one) && one.phase == Phase::installing; });
-  for (Holding& holding : version.grants) {
-    const Micros overlap_us = (holding.grant->is_fallback() ? 1 : 2) * Cycles(*holding.grant).length_us();
-    if (is_spare(holding)) holding = drained_from(holding, tables.time_us + overlap_us);
-  }
+  if (!spares.empty() && exposure_of(tables, version, family).missing.empty())
+    let_go_of_spares(tables, version, spares);
 }
 
 // Notes the degraded links on which a real chain's repair may stay until its last try.
@@ -418,6 +439,7 @@ void settle_grants(const Tables& tables, Version& version, bool is_confirmed) {
     version.displacement.reset();
     version.standby_missing = version.has_run = version.has_no_place = false;
   } else {
+    give_up_spares(tables, version);
     shed_evacuated_spares(tables, version);
     const Roster roster(tables, version);
     version.has_run = version.has_run || begins_to_run(version, roster, is_confirmed);

@@ -49,9 +49,11 @@ Condition verdict_on(const Tables& tables, const Version& version, const Roster&
   return in_doubt ? Condition::down : Condition::failed;
 }
 
-// A fallback that avoids the degraded links of its grant.
-const Holding* way_off_its_link(const Tables& tables, const Version& version, const Ranked& ranked) {
-  if (ranked.grade != Grade::degraded || ranked.worst_program) return nullptr;
+// A fallback that avoids the degraded links of its grant, or the parts that it is to leave even without protection.
+const Holding* way_off_its_parts(const Tables& tables, const Version& version, const Ranked& ranked) {
+  const bool may_take_it =
+      ranked.grade == Grade::degraded ? !ranked.worst_program : must_leave_unprotected(tables, *ranked.holding->grant);
+  if (!may_take_it) return nullptr;
   const auto found = std::ranges::find_if(version.grants, [&](const Holding& other) {
     return other.grant->is_fallback() && other.twin == ranked.holding->id && other.phase != Phase::draining &&
            rank(tables, version, other).grade == Grade::good && tables.takes_grant(*other.grant);
@@ -84,7 +86,7 @@ std::optional<Need> need_of_path(const Tables& tables, const Version& version, c
   if (!first.should_move()) return std::nullopt;
   return Need{.kind = first.grade == Grade::degraded ? Need::escape : Need::retreat,
               .best = best,
-              .fallback = way_off_its_link(tables, version, first)};
+              .fallback = way_off_its_parts(tables, version, first)};
 }
 
 std::optional<Need> need_of_protection(const Tables& tables, const Version& version, const Roster& roster) {
@@ -165,6 +167,12 @@ std::optional<Need> need_while_stuck(const Tables& tables, const Need& need) {
   std::optional<Need> other = need_of_protection(tables, *need.version, Roster(tables, *need.version));
   if (other) other->version = need.version;
   return other;
+}
+
+bool must_leave_unprotected(const Tables& tables, const Grant& grant) {
+  return tables.closed_parts > 0 && any_part(*tables.plant, grant, [&](PartIndex part) {
+           return tables.health[part].mode == Mode::draining_unprotected;
+         });
 }
 
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need) {

@@ -28,7 +28,7 @@ struct Need {
   Condition verdict = Condition::healthy;
   // These point into the chain's status.
   const Holding* best = nullptr;      // null if it has no grant left
-  const Holding* fallback = nullptr;  // that carries it, or on which it could escape
+  const Holding* fallback = nullptr;  // that carries it, or on which it could escape or retreat
   const Version* version = nullptr;
   bool has_lost_a_sink = false;  // of a graph that runs on, in the two seconds after that failure
   bool lacks_standby = false;
@@ -47,7 +47,7 @@ struct Need {
   // its lost grant had yet to start, since it could then never become ready.
   [[nodiscard]] bool may_promote() const {
     return fallback != nullptr && (version->has_frames || best->phase == Phase::installing) &&
-           (kind == escape || is_final());
+           (kind == escape || kind == retreat || is_final());
   }
   // Whatever else a graph that runs may need, what it lacks comes first.
   [[nodiscard]] bool mends_a_graph() const {
@@ -74,6 +74,9 @@ std::vector<Need> later_needs_of(const Tables& tables, const Chain& chain);
 std::optional<Need> need_of_version(const Tables& tables, const Version& version);
 // The standby or the protection that it lacks beside a grant which finds no way off its part.
 std::optional<Need> need_while_stuck(const Tables& tables, const Need& need);
+
+// Whether the grant uses a part whose drain may cost chains their protection (Mode::draining_unprotected).
+bool must_leave_unprotected(const Tables& tables, const Grant& grant);
 
 // The sources and sinks that the new grants of a graph may leave out: those that it does without already.
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need);

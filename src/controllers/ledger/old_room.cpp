@@ -188,7 +188,7 @@ bool wants_its_room(const Chain& chain) {
 bool may_return_to(const Tables& tables, const Grant& grant) {
   const auto is_closed = [&](PartIndex part) {
     const Health health = tables.health_on(grant, part);
-    return !is_well(health.condition) || health.mode == Mode::draining;
+    return !is_well(health.condition) || is_draining(health.mode);
   };
   return (!tables.plant->has_segments() || keeps_to_ways(*tables.plant, grant)) && tables.programs->can_run(grant) &&
          !any_part(*tables.plant, grant, is_closed);

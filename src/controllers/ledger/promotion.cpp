@@ -113,7 +113,7 @@ bool may_leave(const Tables& tables, const Rival& rival, const Ranked& waiting) 
 // chain that finds the reserve taken for good loses its fallback, and is displaced like any other.
 void Ledger::promote(const ChainPtr& before, const Need& need) {
   const GrantPtr grant = as_grant(*need.fallback->grant, *need.best);
-  // A chain that only leaves a degraded link takes nothing that another's frames depend on.
+  // A chain that only leaves a degraded link or a drained part takes nothing that another's frames depend on.
   const Standing claim{.is_for_lost_zone = need.kind == Need::carried && is_for_lost_zone(tables_, *need.fallback),
                        .has_reserve = has_reserve(tables_, *need.version, *need.best, *need.fallback),
                        .is_needed = need.version->has_frames,

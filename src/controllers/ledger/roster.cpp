@@ -18,7 +18,7 @@ Grade grade_of(const Health& health, Phase phase) {
   const bool says_nothing = health.condition == Condition::unheard;
   if (is_out_of_touch(health.condition) && phase == Phase::installing && !says_nothing) return Grade::stranded;
   if (health.condition == Condition::degraded) return Grade::degraded;
-  if (health.mode == Mode::draining) return Grade::evacuated;
+  if (is_draining(health.mode)) return Grade::evacuated;
   return health.condition == Condition::held ? Grade::held : Grade::good;
 }
 

@@ -111,12 +111,12 @@ Outcome Ledger::run(const SetMode& set) {
   }
   for (const PartIndex part : set.parts) {
     Health health = tables_.health[part];
-    // Only opening the part calls a drain off.
-    if (health.mode == Mode::draining && set.mode == Mode::cordoned) continue;
-    health.mode = set.mode;
+    // Only opening the part calls a drain off, or takes back what it allows.
+    health.mode = set.mode == Mode::open ? set.mode : std::max(health.mode, set.mode);
     tables_.set_health(part, health);
   }
-  if (set.mode == Mode::open) count_opening();
+  // Chains that were stuck may find a place once they need no protection.
+  if (set.mode == Mode::open || set.mode == Mode::draining_unprotected) count_opening();
   chronicle().record({.kind = HistoryEntry::mode_set, .mode = set.mode, .parts = set.parts});
   resettle(set.parts);
   return {};

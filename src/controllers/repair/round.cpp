@@ -137,11 +137,13 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
     return plan_escape(tables, planner, need, options);
   }
   // Nor does it help a chain that gets no results, since its program is only on another of the device's hosts.
+  // And an operator may allow a drain to cost it.
   const auto is_elsewhere = [&](ProgramRole end) {
     return ledger::is_on_wrong_host(tables, *need.best, end) && ledger::lacks_programs(tables, *need.version, end);
   };
   if (need.kind == Need::retreat && std::holds_alternative<Refusal>(plan) && asks_for_protection(spec) &&
-      (is_elsewhere(ProgramRole::source) || is_elsewhere(ProgramRole::sink))) {
+      (is_elsewhere(ProgramRole::source) || is_elsewhere(ProgramRole::sink) ||
+       ledger::must_leave_unprotected(tables, *need.best->grant))) {
     options.alone = true;
     return planner.plan(spec, options);
   }
@@ -632,7 +634,7 @@ void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task&
 void Round::write_item(job_pool::Workspace& workspace, Task& task) {
   task.awaits_drains = options_.next_drained_us && awaits_drains(task.need, time_us_, *options_.next_drained_us);
   if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
-  const bool spares_reserve = task.need.kind == Need::escape && task.need.fallback != nullptr && task.may_wait;
+  const bool spares_reserve = task.need.kind >= Need::escape && task.need.fallback != nullptr && task.may_wait;
   if (task.result == Result::no_room && spares_reserve) task.result = Result::in_doubt;
   if (task.result == Result::in_doubt) return;
   const Version& version = *task.need.version;

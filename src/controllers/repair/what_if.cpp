@@ -131,10 +131,29 @@ RefusalPtr tie_to(const Plant& plant, const Chain& chain, const std::vector<Part
   return nullptr;
 }
 
-Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& parts, job_pool::Progress& progress) {
+// Tells each stuck chain that would leave without its protection how to ask for that. It takes the rehearsal that far.
+void advise_giving_up_protection(Rehearsal& rehearsal, const std::vector<PartIndex>& parts,
+                                 std::span<Forecast::Loss> stuck) {
+  const auto is_protected = [](const Forecast::Loss& loss) { return asks_for_protection(*loss.chain->spec); };
+  if (std::ranges::none_of(stuck, is_protected)) return;
+  rehearsal.apply({ledger::SetMode{parts, Mode::draining_unprotected}});
+  absl::flat_hash_set<std::string> left;
+  for (const ChainPtr& chain : rehearsal.ledger().chains_on(parts)) left.insert(chain->id());
+  for (Forecast::Loss& loss : stuck) {
+    if (!is_protected(loss) || left.contains(loss.chain->id()) ||
+        tie_to(rehearsal.ledger().plant(), *loss.chain, parts))
+      continue;
+    Refusal advised = *loss.why;
+    advised.message += "; it would leave if it gave up its protection until `uncordon` (drain --give-up-protection)";
+    loss.why = std::make_shared<const Refusal>(std::move(advised));
+  }
+}
+
+Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& parts, Mode mode,
+                        job_pool::Progress& progress) {
   const ledger::Ledger& ledger = rehearsal.ledger();
   const std::vector<ChainPtr> riders = ledger.chains_on(parts);
-  rehearsal.apply({ledger::SetMode{parts, Mode::draining}});
+  rehearsal.apply({ledger::SetMode{parts, mode}});
   const std::vector<ChainPtr> left = ledger.chains_on(parts);
   absl::flat_hash_set<std::string_view> stuck;
   Forecast forecast;
@@ -156,6 +175,7 @@ Forecast forecast_drain(Rehearsal& rehearsal, const std::vector<PartIndex>& part
   }
   std::ranges::copy_if(riders, std::back_inserter(forecast.replaced),
                        [&](const ChainPtr& chain) { return !chain->over() && !stuck.contains(chain->id()); });
+  if (!progress.abandoned) advise_giving_up_protection(rehearsal, parts, forecast.lost);
   return forecast;
 }
 
@@ -225,13 +245,13 @@ Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& pa
 }
 
 Forecast what_if(const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool drain,
-                 job_pool::Progress* progress) {
+                 job_pool::Progress* progress, Mode kind_of_drain) {
   job_pool::Progress unwatched;
   job_pool::Progress& watched = progress != nullptr ? *progress : unwatched;
   // A drain waits for chains that are displaced, and their verdict would never come here.
   Rehearsal rehearsal(scratch_copy(tables, !drain), watched);
   watched.total = rehearsal.ledger().chains_on(parts).size();
-  return drain ? forecast_drain(rehearsal, parts, watched) : forecast_failure(rehearsal, parts);
+  return drain ? forecast_drain(rehearsal, parts, kind_of_drain, watched) : forecast_failure(rehearsal, parts);
 }
 
 }  // namespace hollowmere::repair

@@ -37,7 +37,7 @@ struct Forecast {
 // grant until the new one runs, and one that is "lost" stays where it is.
 // It can take a while on a large plant. If `progress` abandons it, the result means nothing.
 Forecast what_if(const ledger::Tables& tables, const std::vector<PartIndex>& parts, bool drain,
-                 job_pool::Progress* progress = nullptr);
+                 job_pool::Progress* progress = nullptr, Mode kind_of_drain = Mode::draining);
 
 // The same for a failure, on a rehearsal that is then put back as it was.
 Forecast forecast_failure(Rehearsal& rehearsal, const std::vector<PartIndex>& parts);
