@@ -1,14 +1,17 @@
-# N2192: a ledger from a snapshot counts one opening less
+# N2192: a ledger from a snapshot counted one opening less
 
-**Open.** The simulation found it in one of 600 fresh seeds, after the last fix of 0.6.0. No fix was tried, and we do not know whether a fix of this release caused it.
+**Found by** the simulation, in one of 600 fresh seeds, after the last fix of 0.6.0. A later change of timing brought it into two of the first 1,000.
 
-**How it showed.** With `--seed 220000362 --controllers 3 --mix`, the ledger that is loaded again from snapshots differs from the first at revision 100.
-Their encodings differ in one byte: `Tables::openings` is 33 in it and 34 in the other. Every chain, grant and revision is the same.
+**How it showed.** The ledger that is loaded again from snapshots differed from the first in one byte: `Tables::openings` was one less.
 
-**Cause, by reading.** That counter goes up when `Contention::update` or `Contention::lapse` says that a stake has ended. `Contention` lives only in memory, and a load builds it anew from the chains. So the two can disagree on whether there was a stake to end. Which stake it was is not traced.
+**Cause.** A graph that has lost a sink has a stake in scarce room for the two seconds of that failure. If no verdict came in that time, as when all controllers were away, nothing ended the stake until the next command touched the chain.
+A ledger that was loaded meanwhile worked its stakes out afresh, and had none to end.
 
-**Effect, by reading.** The counter only wakes chains that wait for room, and each of the leader's effects sets it again. We first wrote that a controller which differs would stop, since the counter is part of the fingerprint. That was wrong.
-The fingerprint is taken of the committed ledger, which decides nothing and takes the counter from each entry (`Ledger::replay`). Only the simulation's record lets two ledgers decide side by side.
-An independent tester, which is a model, saw no difference in 476 comparisons on real processes, with 33 snapshots loaded. What is left is that a new leader may count an opening that the old one would not have, or the reverse.
+**Effect.** Such a stale stake could hold up requests for that room until the verdict.
 
-**Test.** `simulation.open_n2192` expects the seed to fail. It did in 24 runs of 24.
+**A wrong guess.** The README said that a controller could stop for it, since the counter is part of the fingerprint. But the fingerprint is taken of the committed ledger, which decides nothing and takes the counter from each entry (`Ledger::replay`).
+An independent tester, which is a model, saw no difference in 476 comparisons on real processes. Only the simulation's record lets two ledgers decide side by side.
+
+**Fix.** That stake lapses with its two seconds, as that of a starting repair does (`end_of_stake` in `ledger/contention.cpp`).
+
+**Test.** `GraphTest.N2192*` in `tests/repair/graph_test.cpp`.

@@ -100,6 +100,17 @@ TEST_P(GraphTest, SaysWhichSinkItLacksAndTakesItBackWhileAMoveWaits) {
   EXPECT_THAT(lacks_after(Condition::healthy), IsEmpty());
 }
 
+// No verdict comes in time, as when the controllers are away.
+TEST_P(GraphTest, N2192ItsClaimToRoomEndsWithItsTwoSecondsAsInALedgerThatIsLoadedThen) {
+  judge(kDisplay, Condition::suspect);
+  leader.pass(3 * kSecond);
+  Ledger loaded(decode_tables(encode_tables(ledger.tables())));
+  const Command heal{SetHealth{{{link_part(link_to(kDisplay)), Condition::healthy, ledger.tables().time_us}}}};
+  leader.apply(heal);
+  loaded.apply(heal);
+  EXPECT_EQ(loaded.tables().openings, ledger.tables().openings);
+}
+
 // Otherwise the abort would take its only grant, and stop the sinks that no failure has touched.
 TEST_P(GraphTest, WhatItRegainsDuringAnEditSuitsTheOldSpecToo) {
   judge(kLowCamera, Condition::failed);

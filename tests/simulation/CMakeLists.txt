@@ -149,10 +149,6 @@ function(plant_bug name file right wrong symptom)
 endfunction()
 
 if(NOT SANITIZE)
-  # Expected to fail, for a bug in the README's known issues.
-  add_test(NAME simulation.open_n2192
-           COMMAND simulation --seed 220000362 --runs 1 --controllers 3 --mix --expect "has decided otherwise")
-
   set(plain --without graphs protection full_plant)
   set(quick ${plain} attached)
   plant_bug(answer_before_sync replica/core_log.cpp "log_.put(std::move(entry))"

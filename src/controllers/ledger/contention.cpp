@@ -89,6 +89,15 @@ Micros end_of_start(const Chain& chain) {
   return end_of_repairs(chain.leading(), is_starting).value_or(chain.changed_us + micros(timers::kPromise));
 }
 
+// A stake that time alone ends must lapse, since no command need touch its chain then. That of a graph which runs on
+// lasts only for the two seconds of its failure (Need::has_lost_a_sink).
+Micros end_of_stake(const Chain& chain, Stake stake) {
+  if (stake == Stake::starting) return end_of_start(chain);
+  const Version& leading = chain.leading();
+  const bool runs_on = stake != Stake::none && leading.state != State::displaced;
+  return runs_on ? leading.displacement->began_us() + micros(timers::kPromise) : kNever;
+}
+
 std::optional<PartIndex> distant_cause_of(const Plant& plant, const Version& chain) {
   const auto is_on_it = [&](const Holding& one) { return uses(plant, *one.grant, chain.displacement->cause); };
   if (!chain.displacement || std::ranges::any_of(chain.grants, is_on_it)) return std::nullopt;
@@ -142,7 +151,7 @@ bool Contention::update(const Tables& tables, const Chain& chain) {
       end_of_repairs(leading, [&](const Holding& holding) { return is_flagged(tables, holding); });
   repaired_.update(tables, leading.spec, flagged_until_us ? Stake::suspected : Stake::none,
                    flagged_until_us.value_or(kNever));
-  return displaced.update(tables, leading.spec, stake, stake == Stake::starting ? end_of_start(chain) : kNever);
+  return displaced.update(tables, leading.spec, stake, end_of_stake(chain, stake));
 }
 
 bool Contention::lapse(const Tables& tables) {
