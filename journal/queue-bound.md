@@ -4,6 +4,8 @@
 segments' bursts. It is safe, but a steelworks with 128 kB for each port then met its 30th refusal at 2,719 chains, against 4,540 with an agent on every switch.
 [The manual](../docs/switches.md#the-rules) has the rule that we kept, [Figures](../docs/figures.md#on-passive-switches) its results, and [segments](segments.md) the rest of the design.
 
+[Port levels](port-levels.md) has since replaced the `queue_us` for each port, and the forecast.
+
 We tuned on seeds 1 to 3, and measured on 101 to 103. A bare count below is of seed 1's steelworks, at the 30th refusal.
 
 ## Who chooses a queue's length
@@ -27,7 +29,7 @@ Bursts that come in over one link cannot arrive faster than that link. This adds
 ## Steady rates or timed ones
 
 A rate counts at all times, although a sender uses it only during its run. The other side of this trade is to count it only around the run, so that
-chains of different phases share a port. `bench/timed_rates.cpp` builds that with the same sums, and plays both rules packet by packet.
+chains of different phases share a port. `bench/timed_rates.cpp` (last in 4665c882) built that with the same sums, and played both rules packet by packet.
 
 | Plant and seed | Steady holds (at the 30th refusal) | Timed holds | With wrong clocks |
 |---|---|---|---|

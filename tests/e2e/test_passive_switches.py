@@ -162,6 +162,16 @@ class Queues(Planned):
 
     def test_paced_senders_lose_nothing_where_unpaced_ones_do(self):
         self.plan(funnel(port_buffer_bytes=64_000), [camera(index) for index in range(8)])
+
+        def is_verified(allowance_us):
+            for status in self.ledger["chains"]:
+                segments(status)[0]["queue_us"] = allowance_us
+            self.write("ledger.json", self.ledger)
+            return not run_json("verify", *self.files, expect=None)["faults"]
+
+        # The planner's allowances have headroom, so the stays are held against the least that the proof takes.
+        given = min(segments(status)[0]["queue_us"] for status in self.ledger["chains"])
+        self.assertTrue(is_verified(bisect.bisect_left(range(given), True, lo=1, key=is_verified)))
         packets = self.simulate()["packets"]
         self.assertEqual((packets["sent"], packets["dropped"], self.late_chains()), (200 * 8 * 68, 0, []))
         self.assertTrue(0.4 < packets["longest_stay"] <= 1, packets)
@@ -188,6 +198,8 @@ class Queues(Planned):
                               ({"runs": [[first, count - 1, rate]]}, "it may miss"),
                               ({"runs": [[first, count + 1, rate]]}, "no time to rest"),
                               ({"queue_us": [30_000, 30_000]}, "it may miss"),
+                              ({"queue_us": 60_000}, "it may miss"),
+                              ({"queue_us": 220}, "than the 220 us that their proof allows"),
                               ({"queue_us": [200, 20]}, "allows for only 20")):
             ledger = copy.deepcopy(self.ledger)
             segments(ledger["chains"][0])[0].update(change)
@@ -217,10 +229,10 @@ class Queues(Planned):
         self.assertEqual(self.simulate()["packets"]["dropped"], 0)
 
     def test_a_chain_that_barely_fits_one_port_leaves_the_later_ones_open(self):
-        chains = [camera(index, 220_000, release_us=125 * (index % 80)) for index in range(96)]
-        self.assertTrue(self.plan(branches(96), chains)["refusals"])
-        to_server = [segments(status)[0]["queue_us"][-1] for status in self.ledger["chains"] if status["grants"]]
-        self.assertGreater(min(to_server), 50)
+        chains = [camera(index, 260_000, release_us=125 * (index % 80)) for index in range(96)]
+        refusals = self.plan(branches(96), chains)["refusals"]
+        self.assertTrue(refusals)
+        self.assertEqual([refusal for refusal in refusals if "proof allow" in refusal["message"]], [])
 
     def test_routes_spare_a_memory_that_ports_share(self):
         chains = [camera(index, 200_000, release_us=125 * index) for index in range(64)]
@@ -244,6 +256,68 @@ class Queues(Planned):
                 self.assertEqual(sum(chain["missed"]["lost"] for chain in played["chains"]), 0)
                 self.assertLessEqual(sum(chain["missed"]["jitter"] for chain in played["chains"]), 4)
         self.assertGreater(held, 100)
+
+
+def loops(count, **fields):
+    """Sensors and PLCs on one switch, and their host behind a fast trunk. Gives the plant and a loop for each pair."""
+    devices = [f"{kind}{index}" for index in range(count) for kind in ("sensor", "plc")]
+    plant = {"cycle_us": 10_000, "slot_us": 100, **fields,
+             "nodes": [*({"id": name, "kind": "switch", "passive": True, "buffer_bytes": 32_000_000}
+                         for name in ("cell", "rack")),
+                       {"id": "server", "kind": "edge", "lanes": 8},
+                       *({"id": name, "kind": "device", "host": ["server"]} for name in devices)],
+             "links": [{"id": "trunk", "a": "cell", "b": "rack", "mbps": 10_000},
+                       {"id": "card", "a": "rack", "b": "server", "mbps": 10_000},
+                       *({"id": name, "a": "cell", "b": name, "mbps": 100} for name in devices)]}
+    return plant, [{"id": f"loop{index}", "source": f"sensor{index}", "sink": f"plc{index}", "bytes": 400,
+                    "deadline_us": 10_000, "stages": [{"wcet_us": 200, "out_bytes": 400}]} for index in range(count)]
+
+
+class Allowances(Planned):
+    def plan_in_turn(self, plant, chains):
+        return self.plan(plant, [{"at_ms": index, "op": "put", "chain": chain} for index, chain in enumerate(chains)])
+
+    def test_n2201_a_tight_loop_closes_no_idle_link(self):
+        plant, chains = loops(8)
+        chains[0]["deadline_us"] = 800
+        for order in chains, chains[::-1]:
+            self.assertEqual(self.plan_in_turn(plant, order)["chains"], 8)
+
+    def test_n2202_a_card_with_many_foreign_bytes_takes_many_chains(self):
+        plant, chains = loops(30)
+        plant["links"][1]["other_bytes"] = 500_000
+        self.assertEqual(self.plan_in_turn(plant, [chain | {"bytes": 20_000} for chain in chains])["chains"], 30)
+
+    def test_a_large_plant_refuses_a_chain_that_would_leave_its_ports_no_headroom(self):
+        plant, chains = loops(40)
+        tight = chains[0] | {"deadline_us": 2_000}
+        refusal, = self.plan(plant, [tight])["refusals"]
+        self.assertIn("would close their ports", refusal["message"])
+        self.assertIn("small_dscp", refusal["message"])
+        offer_us = int(re.findall(r"on offer is (\d+) us", refusal["message"])[0])
+        self.assertEqual(self.plan(plant, [tight | {"deadline_us": offer_us}])["chains"], 1)
+        plant, _ = loops(40, small_dscp=48, small_pcp=6)
+        plant["nodes"] = [node | {"class": "small"} if "host" in node else node for node in plant["nodes"]]
+        self.assertEqual(self.plan(plant, [tight | {"deadline_us": 2_500}])["chains"], 1)
+        self.assertEqual({hop.get("class") for hop in segments(self.ledger["chains"][0])}, {"small"})
+
+    def test_a_chain_in_the_way_is_named_and_gets_a_new_allowance_to_make_room(self):
+        plant = funnel()
+        plant["nodes"] = [node | {"host": "server"} if "stall" in node else node for node in plant["nodes"]]
+        self.plan(plant, [camera(0)])
+        old, = self.ledger["chains"]
+        segments(old)[0]["queue_us"] = [100, 60]  # as release 0.6.0 wrote it, and too short for another camera
+        cluster = self.start(plant, controllers=1, agents=1)
+        cluster.cli("apply", "-f", self.write("old.json", {"chains": [old]}))
+        self.assertEqual(segments(cluster.wait_state("c0", "running")), segments(old))
+        refusal = cluster.put(camera(1), expect=409, dry_run="true")
+        self.assertEqual(refusal["chains"], ["c0"])
+        self.assertIn("the chain in the way is c0; it would fit with make_room", refusal["message"])
+        cluster.put(camera(1), make_room="true")
+        cluster.wait_state("c1", "running")
+        self.assertEqual({type(hop["queue_us"]) for hop in segments(cluster.status("c0"))}, {int})
+        self.assertEqual(cluster.delivery()["c0"]["missed"]["no_grant"], 0)
+        cluster.verify()
 
 
 class HostedCamera(Planned):

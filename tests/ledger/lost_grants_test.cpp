@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/ledger.h"
-#include "model/queues.h"
+#include "model/occupancy.h"
 #include "support/known.h"
 #include "support/small_plant.h"
 
@@ -54,11 +54,12 @@ TEST_F(LostGrants, N2127ANewPlaceOfAnArmedSpecDoesNotWait) {
   Grant grant = *grant_on(kEdgeA);
   grant.attached = true;
   const Holding holding{.grant = std::make_shared<const Grant>(grant)};
+  Occupancy booked(tables.plant);
   Version version{.is_held = true, .is_candidate = true};
-  EXPECT_TRUE(must_await_room(tables, Queues(*tables.plant), version, holding));
+  EXPECT_TRUE(must_await_room(tables, booked, version, holding));
   version.is_held = false;
   version.from_us = kSecond;
-  EXPECT_FALSE(must_await_room(tables, Queues(*tables.plant), version, holding));
+  EXPECT_FALSE(must_await_room(tables, booked, version, holding));
 }
 
 TEST_F(LostGrants, TheMoveOfARunningChainIsNotMarkedBesideThem) {
@@ -68,9 +69,10 @@ TEST_F(LostGrants, TheMoveOfARunningChainIsNotMarkedBesideThem) {
   Grant grant = *grant_on(kEdgeA);
   grant.attached = true;
   const Holding holding{.grant = std::make_shared<const Grant>(grant)};
+  Occupancy booked(tables.plant);
   ASSERT_TRUE(may_meet_lost_grants(tables, grant));
   const Version version{.state = State::running, .has_run = true};
-  expected_failure("U3", must_await_room(tables, Queues(*tables.plant), version, holding));
+  expected_failure("U3", must_await_room(tables, booked, version, holding));
 }
 
 TEST_F(LostGrants, N2122ANodeThatNoLongerHasAnAgentHoldsNoneUp) {

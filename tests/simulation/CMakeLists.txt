@@ -115,6 +115,7 @@ add_long_seeds(passive 150 --passive
                REACH "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
                      "frames that followed one of another host" "marked parcels held against their bookings"
                      "bookings close to the limit of a port's rate" "bookings close to the limit of a queue's time"
+                     "bookings close to the limit of a segment's allowance"
                      "bookings close to the limit of a switch's memory" "chains revoked" "gaps held against gap_us")
 add_long_seeds(passive_two_seconds 100 --passive --drills
                REACH "fault: a passive switch" "fault: a link of a segment" "fault: a hosted device or its cable"
@@ -161,8 +162,9 @@ if(NOT SANITIZE)
   plant_bug(free_seat model/seats.cpp "lengths[frames % seats - 1]" "lengths[0]" "overbooks" --with batches full_plant)
   plant_bug(endless_memory model/queues.cpp "fill.switch_memory_bytes > node.buffer_bytes" "false"
             "overbooks the switch's memory" --passive --with full_plant)
-  plant_bug(long_queue model/queues.cpp "fill.stay_us > fill.allowed_us" "fill.stay_us > 2 * fill.allowed_us"
-            "overbooks the queue's time" --passive --with full_plant)
+  plant_bug(long_queue model/queues.cpp "flow.allowance_us = segment.allowance_us();"
+            "flow.allowance_us = 2 * segment.allowance_us();"
+            "overbooks the segment's allowance" --passive --with full_plant)
   plant_bug(forgotten_spec ledger/need.cpp "need = need_of_version(tables, *one)"
             "need = one->is_candidate ? need_of_version(tables, *one) : std::nullopt" "the spec that has the frames"
             --waiting-moves)

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "model/chain_diff.h"
+#include "model/levels.h"
 #include "model/walk.h"
 
 namespace hollowmere::simulation {
@@ -22,7 +23,7 @@ void MarkedFrames::note(const ledger::StatusChange& change) {
 void MarkedFrames::note(const Machine::Sent& parcel) {
   const Plant& plant = *record_.tables().plant;
   const protocol::Frame& frame = parcel.head.label.frame;
-  const bool is_marked = parcel.route.dscp == plant.layout().packets.dscp;
+  const bool is_marked = parcel.route.is_reserved;
   const auto known = grants_.find(frame.grant);
   if (known != grants_.end() && parcel.payload_bytes > 0) ++counts_[{known->second.holding.spec->id, is_marked}];
   if (!is_marked) return;
@@ -32,16 +33,20 @@ void MarkedFrames::note(const Machine::Sent& parcel) {
   const auto* segment = std::ranges::find_if(
       segments, [&](const Segment& one) { return listed_index(grant.hops, one.first) + 1 == frame.hop; });
   world_.require(segment != segments.end(), "a marked parcel of grant {} is of no segment", frame.grant);
+  world_.require(parcel.route.dscp == plant.layout().packets.dscp_of(segment->queue_class()),
+                 "a parcel of grant {} has the mark of another class", frame.grant);
   world_.count("marked parcels held against their bookings");
 
   const auto [use, is_first] = in_use_.try_emplace({frame.grant, segment->first});
   if (is_first) {
     const Grant alone{.hops = {segment->hops.begin(), segment->hops.end()}};
-    use->second.draws = port_draws_of(plant, std::array{&alone});
-    for (PortDraw& draw : use->second.draws) draw.message = walk(plant, grant)[segment->first].message;
+    use->second.flow = flows_of(plant, std::array{&alone}).front();
+    use->second.flow.first.message = walk(plant, grant)[segment->first].message;
   }
   use->second.until = world_.now() + travel_us(plant, *segment);
-  require_pace(parcel, grant, *std::ranges::find(use->second.draws, kOwnFrames, &PortDraw::input));
+  PortDraw first = use->second.flow.first;
+  first.rate = segment->run().amount;
+  require_pace(parcel, grant, first);
   if (known->second.is_freed) world_.count("marked parcels in room that had been freed");
   if (is_first || known->second.is_freed) require_room(frame.grant);
 }
@@ -67,19 +72,16 @@ void MarkedFrames::require_room(GrantId sending) {
   const auto is_freed = [this](const auto& use) { return grants_.at(use.first.first).is_freed; };
   std::erase_if(in_use_, [&](const auto& use) { return is_freed(use) && use.second.until < world_.now(); });
   if (std::ranges::none_of(in_use_, is_freed)) return;  // PortRules checks that
-  std::map<ChainKey, std::vector<PortDraw>> by_chain;
+  std::map<ChainKey, std::vector<Flow>> by_chain;
   for (const auto& [segment, use] : in_use_) {
-    std::vector<PortDraw>& draws = by_chain[grants_.at(segment.first).holding.grant->chain];
-    for (const PortDraw& draw : use.draws) {
-      const auto shared = std::ranges::find_if(draws, [&](const PortDraw& other) { return other.shares_with(draw); });
-      shared == draws.end() ? draws.push_back(draw) : shared->widen_to(draw);
-    }
+    const auto& known = grants_.at(segment.first);
+    Flow& flow = by_chain[known.holding.grant->chain].emplace_back(use.flow);
+    if (known.is_freed) flow.allowance_us = kNever;  // nothing is promised to it any more
   }
   const Plant& plant = *record_.tables().plant;
-  Queues queues(plant);
-  for (const auto& [chain, draws] : by_chain) {
-    for (const PortDraw& draw : draws) queues.add(draw, 1);
-  }
+  Levels queues(plant);
+  for (auto& [chain, flows] : by_chain) queues.set(chain, std::move(flows));
+  queues.settle();
   for (ResourceIndex port = 0; port < plant.resource_bound(); ++port) {
     if (!is_link_resource(port) || !plant.has_part(part_of(port))) continue;
     world_.require(!queues.is_overbooked(port), "grant {} marks frames while freed room on {} is used twice", sending,

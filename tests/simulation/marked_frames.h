@@ -29,7 +29,7 @@ class MarkedFrames {
   };
   // A segment that has sent a marked parcel.
   struct InUse {
-    std::vector<PortDraw> draws;
+    Flow flow;
     Micros until = 0;  // in the world's time: its last parcel may be in a queue
   };
 

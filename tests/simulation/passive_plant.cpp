@@ -37,6 +37,15 @@ void give_hosts(World& dice, Layout& layout) {
   }
 }
 
+// A device of the small class may send pictures too, which the proof allows.
+void add_small_class(World& dice, Layout& layout) {
+  layout.packets.small_dscp = 48;
+  layout.packets.small_pcp = 6;
+  for (Node& node : layout.nodes) {
+    if (!node.hosts.empty() && dice.percent(40)) node.queue_class = QueueClass::small;
+  }
+}
+
 }  // namespace
 
 Layout with_passive_switches(Layout layout, std::uint64_t seed) {
@@ -49,6 +58,7 @@ Layout with_passive_switches(Layout layout, std::uint64_t seed) {
   for (Node& node : layout.nodes) {
     if (!node.passive && dice.percent(30)) node.stall = stall;
   }
+  if (dice.percent(50)) add_small_class(dice, layout);
   return layout;
 }
 

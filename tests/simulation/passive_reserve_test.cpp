@@ -50,11 +50,15 @@ Script::Words heard_after_the_loss_of_a_switch(std::uint64_t seed, Rival rival) 
     spec.protection = protection;
     plant.admit(spec);
     plant.run(2 * kSecond);
-    EXPECT_EQ(plant.status(id)->grants.front().grant->programs.front().node, edge);
+    return plant.status(id)->grants.front().grant->programs.front().node;
   };
-  admit("full", edge_of(1), Protection::full, 1);
-  if (rival != Rival::none)
-    admit("rival", rival == Rival::on_another_node ? second_edge : edge_of(1), Protection::edge, 9);
+  const NodeIndex first = admit("full", edge_of(1), Protection::full, 1);
+  // The switch's two nodes are alike, so the planner may take either that has the model.
+  EXPECT_TRUE(first == edge_of(1) || (rival == Rival::on_the_same_node && first == second_edge));
+  if (rival != Rival::none) {
+    const NodeIndex second = rival == Rival::on_another_node ? second_edge : first;
+    EXPECT_EQ(admit("rival", second, Protection::edge, 9), second);
+  }
   EXPECT_THAT(plant.status("full")->exposed, ::testing::Not(::testing::Contains(node_part(switch_of(1)))));
   const Micros gap_us = plant.status("full")->gap_us;
   EXPECT_NE(plant.breakdowns.inflict(Breakdowns::Kind::silence_node, switch_of(1), 0), nullptr);

@@ -89,12 +89,15 @@ void print_timings(const json::value& grant) {
 
 void print_segment(const json::value& hop) {
   std::vector<std::string> queues;
-  for (const json::value& queue : client::list_of(hop, "queues"))
-    queues.push_back(
-        fmt::format("{} us at {} ({})", text_of(queue, "queue_us"), text_of(queue, "from"), text_of(queue, "link")));
+  for (const json::value& queue : client::list_of(hop, "queues")) {
+    const std::string own =
+        field_of(queue, "queue_us").is_number() ? fmt::format(", {} us", text_of(queue, "queue_us")) : "";
+    queues.push_back(fmt::format("{} ({}{})", text_of(queue, "from"), text_of(queue, "link"), own));
+  }
   if (queues.empty()) return;
-  say("  {} takes tree {}, paced at {:g} Mbit/s. Its delay allows for queues of {}.", hop_name(hop),
-      text_of(hop, "tree"), number_of(hop, "mbps"), fmt::join(queues, ", "));
+  say("  {} takes tree {}{}, paced at {:g} Mbit/s. Its delay allows for {} us in the queues of {}.", hop_name(hop),
+      text_of(hop, "tree"), text_of(hop, "class") == "small" ? " in the small class" : "", number_of(hop, "mbps"),
+      text_of(hop, "queue_us"), fmt::join(queues, ", "));
   if (field_of(hop, "packet_delay_ns").is_number()) {
     say("  Set {} to packets of {} bytes, with a packet delay of {} ns.", text_of(hop, "from"),
         text_of(hop, "packet_bytes"), text_of(hop, "packet_delay_ns"));

@@ -9,12 +9,13 @@
 #include "analysis/proof.h"
 #include "analysis/service.h"
 #include "analysis/survival.h"
+#include "base/sorted.h"
 #include "model/carry.h"
 #include "model/claims.h"
+#include "model/levels.h"
 #include "model/load.h"
 #include "model/programs.h"
 #include "model/protection.h"
-#include "model/queues.h"
 #include "model/zones.h"
 
 namespace hollowmere::analysis {
@@ -114,32 +115,41 @@ void check_capacity(const Plant& plant, std::span<const Grant* const> grants, Au
 // What segments and real frames take at all times.
 class SteadyLoads {
  public:
-  explicit SteadyLoads(const Plant& plant) : plant_(plant), queues_(plant) {}
+  explicit SteadyLoads(const Plant& plant) : plant_(plant), levels_(plant) {}
 
-  void add_chain(std::span<const Grant* const> grants) {
+  void add_chain(std::string_view id, std::span<const Grant* const> grants) {
     add_carry_loads(plant_, grants, 1, carried_);
     if (!plant_.has_segments()) return;
-    for (const PortDraw& draw : port_draws_of(plant_, grants)) queues_.add(draw, 1);
+    ids_.push_back(id);
+    levels_.set(ids_.size(), flows_of(plant_, grants));
   }
 
-  void check(Audit& audit) const {
+  void check(Audit& audit) {
+    levels_.settle();
+    const Queues& queues = levels_.queues();
     for (NodeIndex index = 0; index < plant_.nodes().size(); ++index) {
       const Node& node = plant_.nodes()[index];
       if (const auto load = carried_.find(index); load != carried_.end() && load->second > carry_limit(node))
         audit.faults.push_back(fmt::format("node {}: it carries {}", node.id, describe_carry(node, load->second)));
       for (const Plant::Port& port : plant_.ports(index)) {
-        const Queues::Fill fill = queues_.fill(port.out);
-        if (const auto limit = queues_.limit_passed(port.out, fill)) {
+        const Queues::Fill fill = queues.fill(port.out);
+        if (const auto limit = queues.limit_passed(port.out, fill)) {
           audit.faults.push_back(fmt::format("link {} from {} is overbooked: {}", plant_.links()[port.link].id, node.id,
-                                             queues_.describe(port.out, fill, *limit)));
+                                             queues.describe(port.out, fill, *limit)));
         }
       }
     }
+    std::vector<std::string> late;
+    for (const Obstacle& one : levels_.overdrawn())
+      late.push_back(fmt::format("{}: {}", ids_[one.chain - 1], levels_.describe(one)));
+    sort_and_drop_repeats(late);
+    audit.faults.insert(audit.faults.end(), late.begin(), late.end());
   }
 
  private:
   const Plant& plant_;
-  Queues queues_;
+  Levels levels_;
+  std::vector<std::string_view> ids_;  // of the chains in the levels, whose keys count from 1
   CarryLoads carried_;
 };
 
@@ -211,7 +221,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
       check_protection(plant, *chain, audit);
       check_pacers(plant, *chain, audit);
     }
-    steady.add_chain(std::span(legal).subspan(known));
+    steady.add_chain(chain->id(), std::span(legal).subspan(known));
     check_standby(*chain, audit);
     check_old_room(plant, *chain, audit);
   }

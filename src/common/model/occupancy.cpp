@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "model/levels.h"
 
 namespace hollowmere {
 namespace {
@@ -55,7 +56,11 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
 
 }  // namespace
 
-Occupancy::Occupancy(PlantPtr plant) : queues_(*plant) { set_plant(std::move(plant)); }
+Occupancy::Occupancy(PlantPtr plant) { set_plant(std::move(plant)); }
+
+Occupancy::~Occupancy() = default;
+Occupancy::Occupancy(Occupancy&&) noexcept = default;
+Occupancy& Occupancy::operator=(Occupancy&&) noexcept = default;
 
 void Occupancy::set_plant(PlantPtr plant) {
   plant_ = std::move(plant);
@@ -63,16 +68,31 @@ void Occupancy::set_plant(PlantPtr plant) {
   rows_.resize(plant_->resource_bound());
   for (ResourceIndex resource = 0; resource < rows_.size(); ++resource)
     rows_[resource].capacity = plant_->capacity(resource);
-  queues_ = Queues(*plant_);
+  levels_ = std::make_unique<Levels>(*plant_);
+  levels_in_use_.reset();
   carry_loads_.clear();
-  for (const auto& [chain, booked] : by_chain_) add_steady_loads(booked, 1);
+  for (const auto& [chain, booked] : by_chain_) {
+    add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
+    if (plant_->has_segments()) levels_->set(chain, flows_of(*plant_, pointers_to(booked)));
+  }
+  levels_->settle();
 }
 
-// The loads that count at all times, and not slot by slot. A chain's grants share them, so they are added together.
-void Occupancy::add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign) {
-  add_carry_loads(*plant_, pointers_to(chain), sign, carry_loads_);
-  if (!plant_->has_segments()) return;
-  for (const PortDraw& draw : port_draws_of(*plant_, pointers_to(chain))) queues_.add(draw, sign);
+LevelsInUse& Occupancy::levels_in_use() {
+  if (levels_in_use_) return *levels_in_use_;
+  levels_in_use_ = std::make_unique<LevelsInUse>(LevelsInUse{Levels(*plant_)});
+  for (const auto& [chain, booked] : by_chain_)
+    levels_in_use_->levels.set(chain, flows_of(*plant_, pointers_to(booked)));
+  return *levels_in_use_;
+}
+
+// After one of a chain's grants has come or gone. They share pacers, so they are booked together.
+void Occupancy::set_flows(const Grant& changed, std::span<const GrantPtr> chain) {
+  if (!plant_->has_segments() || std::ranges::none_of(changed.hops, &Hop::is_paced)) return;
+  std::vector<Flow> flows = flows_of(*plant_, pointers_to(chain));
+  if (levels_in_use_) levels_in_use_->levels.set(changed.chain, flows);
+  levels_->set(changed.chain, std::move(flows));
+  levels_->settle();
 }
 
 bool Occupancy::book(const GrantPtr& grant) {
@@ -86,9 +106,11 @@ bool Occupancy::book(const GrantPtr& grant) {
     const Fill fill = add_beside(*grant, booked, 1);
     within = fill == Fill::within;
     booked.push_back(grant);
-    if (has_steady_loads(*grant)) {
-      add_steady_loads(booked, 1);
-      add_steady_loads(std::span(booked).first(booked.size() - 1), -1);
+    if (grant->attached || plant_->has_segments()) {
+      add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
+      add_carry_loads(*plant_, pointers_to(std::span(booked).first(booked.size() - 1)), -1, carry_loads_);
+      set_flows(*grant, booked);
+      if (rechecks_ && plant_->has_segments() && !is_within(*grant)) levels_->recheck();
       within = within && is_within(*grant);
     }
     if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));
@@ -130,10 +152,11 @@ void Occupancy::release(const Grant& grant) {
   CHECK(own != booked.end());
   const std::vector<Draw> before = present_draws(grant.chain, booked);
   const std::vector<TakenSeat> seated = grant.seats.empty() ? std::vector<TakenSeat>() : seats_of(booked);
-  if (has_steady_loads(grant)) add_steady_loads(booked, -1);
+  if (grant.attached) add_carry_loads(*plant_, pointers_to(booked), -1, carry_loads_);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
-  if (has_steady_loads(grant)) add_steady_loads(booked, 1);
+  if (grant.attached) add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
+  set_flows(grant, booked);
   if (!grant.seats.empty()) change_seats(seated, seats_of(booked));
   add_beside(grant, booked, -1);
   last_draws_ = draws_of(booked);
@@ -213,7 +236,7 @@ bool Occupancy::is_within(const Grant& grant) const {
 
 bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
   if (!grant.payloads.empty() && overloaded_end(*plant_, carry_loads_, hop.resource)) return true;
-  if (hop.is_paced()) return queues_.is_overbooked(hop.resource);
+  if (hop.is_paced()) return levels_->is_overbooked(hop.resource);
   const Row& row = rows_[hop.resource];
   bool is_over = false;
   for_each_draw(grant, plant_->timing().slot_us, hop.resource, hop.runs,
@@ -234,9 +257,10 @@ std::optional<std::string> Occupancy::overbooking_of(const Grant& grant) const {
       return fmt::format("{} would carry {}", node.id, describe_carry(node, carry_loads_.at(*agent)));
     }
     const std::string& id = plant_->part_id(part_of(hop.resource));
-    const Queues::Fill fill = queues_.fill(hop.resource);
-    if (const auto limit = queues_.limit_passed(hop.resource, fill))
-      return fmt::format("link {} would be overbooked: {}", id, queues_.describe(hop.resource, fill, *limit));
+    if (const std::optional<Obstacle> obstacle = levels_->obstacle_after(hop.resource)) {
+      return fmt::format("link {} would be overbooked: {}", plant_->part_id(part_of(obstacle->port)),
+                         levels_->describe(*obstacle));
+    }
     return fmt::format("{} would hold {} of {} in a slot", id, std::ranges::max(row(hop.resource)),
                        plant_->capacity(hop.resource));
   }
@@ -292,7 +316,7 @@ bool Occupancy::has_memory(NodeIndex node) const {
 
 bool Occupancy::is_overbooked(ResourceIndex resource) const {
   if (!is_link_resource(resource) && !has_memory(index_of_resource(resource))) return true;
-  if (queues_.is_overbooked(resource) || overloaded_end(*plant_, carry_loads_, resource)) return true;
+  if (levels_->is_overbooked(resource) || overloaded_end(*plant_, carry_loads_, resource)) return true;
   return std::ranges::any_of(row(resource), [&](std::int32_t amount) { return amount > rows_[resource].capacity; });
 }
 

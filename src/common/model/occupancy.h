@@ -12,19 +12,25 @@
 #include "model/carry.h"
 #include "model/grant.h"
 #include "model/programs.h"
-#include "model/queues.h"
 #include "model/reserve.h"
 #include "model/seats.h"
+#include "model/segment.h"
 
 namespace hollowmere {
 
+class Levels;
+struct LevelsInUse;
+
 // The amount booked in every slot of every resource, over one hyperperiod, the programs in each node's memory, the
-// queues of segments (model/queues.h) and the real frames that each agent carries (model/carry.h).
+// queues of segments (model/levels.h) and the real frames that each agent carries (model/carry.h).
 // Grants of one chain share what they can (model/sharing.h), frames share batches (model/seats.h), and fallbacks share
 // the reserve, which the amounts include. The result does not depend on the order of the calls.
 class Occupancy {
  public:
   explicit Occupancy(PlantPtr plant);
+  ~Occupancy();
+  Occupancy(Occupancy&&) noexcept;
+  Occupancy& operator=(Occupancy&&) noexcept;
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
@@ -32,6 +38,8 @@ class Occupancy {
   // Books even past the capacity, and says whether all that it added is within it.
   // A fallback needs less beside its chain's grants, so those come first.
   bool book(const GrantPtr& grant);
+  // From now on, book() may now and then say no to a segment that just fits (Levels::recheck), and is quicker for it.
+  void skip_rechecks() { rechecks_ = false; }
   // An equal grant must have been booked.
   void release(const Grant& grant);
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
@@ -40,7 +48,7 @@ class Occupancy {
   // The amounts in the first slots, which repeat from then on: a row is only as long as the least common multiple of
   // the periods that were ever booked there. Empty if there were none.
   [[nodiscard]] std::span<const std::int32_t> row(ResourceIndex resource) const;
-  // In any slot, in the node's memory, in the link's queue or at an agent on the link.
+  // In any slot, in the node's memory, in the link's queue or those that it feeds, or at an agent on the link.
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const;
   // In any slot of one hop of a booked grant.
   [[nodiscard]] bool is_overbooked(const Grant& grant, const Hop& hop) const;
@@ -52,7 +60,11 @@ class Occupancy {
   // Null if nobody has a seat there. Valid until the next change.
   [[nodiscard]] const Batches* batches(NodeIndex node) const;
   [[nodiscard]] const LoadedPrograms& programs() const { return programs_; }
-  [[nodiscard]] const Queues& queues() const { return queues_; }
+  [[nodiscard]] const Levels& levels() const { return *levels_; }
+  // For trials.
+  [[nodiscard]] Levels& levels() { return *levels_; }
+  // A copy that follows the bookings from the first call on, and that the caller may add to. A new plant ends it.
+  LevelsInUse& levels_in_use();
   [[nodiscard]] const CarryLoads& carry_loads() const { return carry_loads_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
@@ -85,8 +97,7 @@ class Occupancy {
   void take_seat(const TakenSeat& seat, std::int32_t sign);
   void change_draws(const std::vector<Draw>& before, const std::vector<Draw>& after);
   void change_reserve(std::span<const Draw> draws, bool adds);
-  void add_steady_loads(std::span<const GrantPtr> chain, std::int32_t sign);
-  [[nodiscard]] bool has_steady_loads(const Grant& grant) const { return grant.attached || plant_->has_segments(); }
+  void set_flows(const Grant& changed, std::span<const GrantPtr> chain);
   [[nodiscard]] bool is_within(const Grant& grant) const;
   [[nodiscard]] bool finds_processes(const Grant& grant, const AttachedPrograms& attached) const;
   [[nodiscard]] bool has_memory(NodeIndex node) const;
@@ -99,7 +110,9 @@ class Occupancy {
   ChainKey last_chain_ = kNoChain;
   std::vector<Draw> last_draws_;
   LoadedPrograms programs_;
-  Queues queues_;
+  std::unique_ptr<Levels> levels_;
+  std::unique_ptr<LevelsInUse> levels_in_use_;
+  bool rechecks_ = true;
   CarryLoads carry_loads_;
   // For each program on a node, the attached chains that call it, with the number of their uses of it.
   absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;

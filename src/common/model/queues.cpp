@@ -46,11 +46,6 @@ std::int64_t highest_rate(const Plant& plant, ResourceIndex port) {
 
 std::int64_t PortDraw::burst_bytes(Micros slot_us) const { return frame_bytes + bytes_in(lag_us, rate, slot_us); }
 
-bool PortDraw::shares_with(const PortDraw& other) const {
-  return port == other.port && input == other.input && sender == other.sender && message == other.message &&
-         pacer == other.pacer;
-}
-
 void PortDraw::widen_to(const PortDraw& other) {
   if (other.rate == 0) return;
   counts_frames = counts_frames && other.counts_frames && frame_bytes == other.frame_bytes;
@@ -61,30 +56,53 @@ void PortDraw::widen_to(const PortDraw& other) {
   keep_alives = std::max(keep_alives, other.keep_alives);
 }
 
-std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants) {
-  std::vector<PortDraw> each;
+Micros own_wait_us(const Plant& plant, ResourceIndex port, std::int64_t rate) {
+  if (!plant.is_hosted(plant.from(port)) || rate > plant.capacity(port)) return 0;
+  return send_window_us(plant, plant.from(port)) * rate / std::max(plant.capacity(port), 1);
+}
+
+std::vector<Flow> flows_of(const Plant& plant, std::span<const Grant* const> grants) {
+  std::vector<Flow> flows;
   for (const Grant* grant : grants) {
     const Walk hops = walk(plant, *grant);
     for (const Segment& segment : segments_of(grant->hops)) {
       const bool joins_agents = !plant.is_hosted(segment.sender(plant)) && !plant.is_hosted(segment.receiver(plant));
-      PortDraw draw{.sender = segment.sender(plant),
+      Flow& flow = flows.emplace_back();
+      flow.first = {.sender = segment.sender(plant),
                     .message = hops[segment.first].message,
                     .pacer = segment.hops.front().pacer,
+                    .queue_class = segment.queue_class(),
                     .frame_bytes = segment.hops.front().frame_bytes,
                     .lag_us = send_window_us(plant, segment.sender(plant)),
                     .keep_alives = joins_agents ? keep_alive_shares(*grant) : std::uint8_t{0},
                     .counts_frames = !plant.is_hosted(segment.sender(plant))};
+      if (!segment.lists_its_queues()) {
+        flow.allowance_us = segment.allowance_us();
+        flow.own_wait_us = own_wait_us(plant, segment.hops.front().resource, segment.run().amount);
+      }
       for (const Hop& hop : segment.hops) {
-        draw.port = hop.resource;
-        draw.queue_us = hop.queue_us;
-        draw.rate = hop.runs.front().amount;  // it differs from port to port only in an OldRoom's rest
-        if (draw.rate > 0) each.push_back(draw);
-        draw.input = hop.resource;
-        draw.lag_us += travel_us(plant, hop);
+        flow.legs.push_back({hop.resource, hop.runs.front().amount, segment.lists_its_queues() ? hop.queue_us : 0,
+                             static_cast<std::int32_t>(longest_crossing_us(plant, hop.resource))});
       }
     }
   }
-  std::ranges::sort(each);
+  return flows;
+}
+
+std::vector<PortDraw> merged_draws(std::span<const Flow> flows) {
+  std::vector<PortDraw> each;
+  for (const Flow& flow : flows) {
+    PortDraw draw = flow.first;
+    for (const Flow::Leg& leg : flow.legs) {
+      draw.port = leg.port;
+      draw.rate = leg.rate;
+      draw.queue_us = leg.listed_us > 0 ? leg.listed_us : kMaxQueueUs;
+      if (draw.rate > 0) each.push_back(draw);
+      draw.input = leg.port;
+      draw.lag_us += leg.listed_us + leg.crossing_us;
+    }
+  }
+  std::ranges::sort(each, {}, &PortDraw::key);
   std::vector<PortDraw> draws;
   for (const PortDraw& draw : each)
     !draws.empty() && draws.back().shares_with(draw) ? draws.back().widen_to(draw) : draws.push_back(draw);
@@ -96,10 +114,11 @@ std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* c
 void Queues::Arrivals::add(const Input& input, std::int32_t sign) {
   if (input.rate == 0) return;
   rate += sign * input.rate;
-  burst_bytes += sign * input.burst_bytes;
-  const Corner corner{input.burst_bytes - input.line_burst_bytes, input.line_rate - input.rate};
+  const std::int64_t burst = std::min(input.burst_bytes, input.joint_burst_bytes.value_or(INT64_MAX));
+  burst_bytes += sign * burst;
+  const Corner corner{burst - input.line_burst_bytes, input.line_rate - input.rate};
   const bool is_held_back = corner.bytes > 0 && corner.rate > 0;
-  first_bytes += sign * (is_held_back ? input.line_burst_bytes : input.burst_bytes);
+  first_bytes += sign * (is_held_back ? input.line_burst_bytes : burst);
   first_rate += sign * (is_held_back ? input.line_rate : input.rate);
   const auto is_earlier = [](Corner a, Corner b) { return Wide{a.bytes} * b.rate < Wide{b.bytes} * a.rate; };
   if (is_held_back && sign > 0) corners.insert(std::ranges::upper_bound(corners, corner, is_earlier), corner);
@@ -139,10 +158,10 @@ Micros Queues::step_us(ResourceIndex port) const {
 // A slow pacer brings a whole frame or none, so in a short time it brings less than its burst and its rate would.
 // Within a step, the backlog is at most what can have come by the step's end, less what has left by its start. After
 // the last step, the bursts and the rates bound it. Both bounds hold, so this gives the lesser.
-std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t to_beat) const {
+std::int64_t Queues::backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t capacity,
+                                       std::int64_t to_beat) const {
   const Micros slot_us = plant_->timing().slot_us;
   const Micros step = step_us(port);
-  const std::int64_t capacity = plant_->capacity(port);
   const std::int64_t in_all_steps = arrivals.burst_bytes + bytes_in(Micros{kSteps} * step, arrivals.rate, slot_us);
   if (in_all_steps > kMostCountedBytes || arrivals.rate > capacity) return to_beat;
   // This is in bytes times the microseconds of a slot, which spares a division in each step.
@@ -185,57 +204,115 @@ void Queues::add_to(Input& input, const PortDraw& draw, std::int32_t sign) const
   }
 }
 
-Queues::Fill Queues::fill_of(ResourceIndex port, const Arrivals& arrivals) const {
-  Fill fill{.rate = arrivals.rate};
-  if (fill.rate == 0) return fill;
-  const std::int64_t capacity = std::max(plant_->capacity(port), 1);
-  const std::int64_t ahead =
-      backlog_of_frames(port, arrivals, backlog_bytes(arrivals, capacity)) + other_bytes(*plant_, port);
-  std::int64_t product = 0;
-  fill.stay_us =
-      __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, capacity);
-  // A frame keeps all its memory until its last byte has left.
-  if (plant_->is_passive(plant_->from(port))) fill.memory_bytes = ahead + full_frame(*plant_);
+// A small frame waits for one that is leaving. Large ones get the rate that the small ones leave, after their bursts.
+Queues::Service Queues::service_of(ResourceIndex port, QueueClass queue, const Arrivals& small) const {
+  const std::int64_t other = other_bytes(*plant_, port);
+  if (queue == QueueClass::small) return {std::max(plant_->capacity(port), 1), std::max(other, full_frame(*plant_))};
+  return {std::max<std::int64_t>(plant_->capacity(port) - small.rate, 1), other + small.burst_bytes};
+}
+
+Queues::Fill Queues::fill_of(ResourceIndex port, const Arrivals& large, const Arrivals& small) const {
+  Fill fill{.rate = large.rate + small.rate};
+  for (const QueueClass queue : kQueueClasses) {
+    const Arrivals& arrivals = queue == QueueClass::small ? small : large;
+    if (arrivals.rate == 0) continue;
+    const auto [rate, bytes_first] = service_of(port, queue, small);
+    const std::int64_t ahead = backlog_of_frames(port, arrivals, rate, backlog_bytes(arrivals, rate)) + bytes_first;
+    std::int64_t product = 0;
+    fill.stay_us[queue] =
+        __builtin_mul_overflow(ahead, plant_->timing().slot_us, &product) ? kNever : ceil_div(product, rate);
+    // A frame keeps all its memory until its last byte has left.
+    if (plant_->is_passive(plant_->from(port)))
+      fill.memory_bytes = std::max(fill.memory_bytes, ahead + full_frame(*plant_));
+  }
   return fill;
 }
 
-void Queues::add(const PortDraw& draw, std::int32_t sign) {
-  Port& port = ports_[draw.port];
-  const auto place = std::ranges::find(port.links, draw.input) - port.links.begin();
-  if (place == std::ssize(port.links)) {
-    port.links.push_back(draw.input);
-    port.inputs.push_back(new_input(draw));
+// Takes the draw's input out of the arrivals until the next refresh(), so that many draws can change for the price of
+// one.
+Queues::Input& Queues::open_input(Queue& queue, const PortDraw& draw) {
+  const auto place = std::ranges::find(queue.links, draw.input) - queue.links.begin();
+  if (place == std::ssize(queue.links)) {
+    queue.links.push_back(draw.input);
+    queue.inputs.push_back(new_input(draw));
   }
-  Input& input = port.inputs[place];
-  port.arrivals.add(input, -1);
-  add_to(input, draw, sign);
-  port.arrivals.add(input, 1);
-  if (input.rate == 0) {
-    port.links.erase(port.links.begin() + place);
-    port.inputs.erase(port.inputs.begin() + place);
-  }
-  port.allowances[draw.queue_us] += sign;
-  if (port.allowances[draw.queue_us] == 0) port.allowances.erase(draw.queue_us);
+  Input& input = queue.inputs[place];
+  if (std::exchange(input.is_counted, false)) queue.arrivals.add(input, -1);
+  return input;
+}
 
-  Fill& fill = fills_[index_of_resource(draw.port)][side_of(draw.port)];
-  const Fill before = std::exchange(fill, fill_of(draw.port, port.arrivals));
-  fill.keep_alives = before.keep_alives + std::int64_t{sign} * draw.keep_alives;
-  memory_bytes_[plant_->from(draw.port)] += fill.memory_bytes - before.memory_bytes;
-  if (port.allowances.empty()) {
-    ports_.erase(draw.port);
-  } else {
-    fill.allowed_us = port.allowances.begin()->first;
+void Queues::shift(const PortDraw& before, const PortDraw& after) {
+  for (const auto& [draw, sign] : {std::pair(&after, 1), std::pair(&before, -1)}) {
+    if (draw->rate == 0) continue;
+    Queue& queue = ports_[draw->port][draw->queue_class];
+    add_to(open_input(queue, *draw), *draw, sign);
+    queue.keep_alives += std::int64_t{sign} * draw->keep_alives;
+    if (draw->queue_us < kMaxQueueUs && (queue.allowances[draw->queue_us] += sign) == 0)
+      queue.allowances.erase(draw->queue_us);
   }
 }
 
-Queues Queues::excerpt(std::span<const PortDraw> draws) const {
-  Queues part(*plant_);
-  for (const PortDraw& draw : draws) {
-    if (const auto found = ports_.find(draw.port); found != ports_.end()) part.ports_.insert(*found);
-    part.fills_[index_of_resource(draw.port)] = fills_around(draw.port);
-    part.memory_bytes_[plant_->from(draw.port)] = memory_of(plant_->from(draw.port));
+void Queues::set_lag(const PortDraw& booked, Micros lag_us) {
+  Input& input = open_input(ports_[booked.port][booked.queue_class], booked);
+  PortDraw later = booked;
+  later.lag_us = lag_us;
+  // Most small messages are so slow that no step brings another frame, with either lag.
+  const Micros slot_us = plant_->timing().slot_us;
+  if (booked.counts_frames && (std::max(lag_us, booked.lag_us) + Micros{kSteps} * step_us(booked.port)) * booked.rate <
+                                  booked.frame_bytes * slot_us) {
+    input.burst_bytes += later.burst_bytes(slot_us) - booked.burst_bytes(slot_us);
+    return;
   }
-  return part;
+  add_to(input, later, 1);
+  add_to(input, booked, -1);
+}
+
+bool Queues::set_fed_whole(ResourceIndex port, ResourceIndex input, QueueClass queue, bool is_whole) {
+  const auto found = ports_.find(port);
+  if (found == ports_.end()) return false;
+  Queue& fed = found->second[queue];
+  const auto place = std::ranges::find(fed.links, input) - fed.links.begin();
+  if (place == std::ssize(fed.links)) return false;
+  std::optional<std::int64_t> bytes;
+  if (is_whole) {
+    const Port& before = ports_.at(input);
+    const Arrivals& all = before[queue].arrivals;
+    const auto [rate, bytes_first] = service_of(input, queue, before.small.arrivals);
+    if (all.rate == fed.inputs[place].rate && all.rate <= rate) {
+      const Micros slot_us = plant_->timing().slot_us;
+      const Micros held_us = ceil_div((bytes_first + full_frame(*plant_)) * slot_us, rate);
+      bytes = all.burst_bytes + bytes_in(held_us + longest_crossing_us(*plant_, input), all.rate, slot_us);
+    }
+  }
+  if (fed.inputs[place].joint_burst_bytes == bytes) return false;
+  open_input(fed, {.port = port, .input = input}).joint_burst_bytes = bytes;
+  return true;
+}
+
+void Queues::refresh(ResourceIndex index) {
+  Port& port = ports_[index];
+  for (const QueueClass one : kQueueClasses) {
+    Queue& queue = port[one];
+    for (std::size_t place = queue.inputs.size(); place-- > 0;) {
+      Input& input = queue.inputs[place];
+      if (!std::exchange(input.is_counted, true)) queue.arrivals.add(input, 1);
+      if (input.rate > 0) continue;
+      queue.links.erase(queue.links.begin() + place);
+      queue.inputs.erase(queue.inputs.begin() + place);
+    }
+  }
+  Fill& fill = fills_[index_of_resource(index)][side_of(index)];
+  const Fill before = std::exchange(fill, fill_of(index, port.large.arrivals, port.small.arrivals));
+  memory_bytes_[plant_->from(index)] += fill.memory_bytes - before.memory_bytes;
+  for (const QueueClass one : kQueueClasses) {
+    fill.keep_alives += port[one].keep_alives;
+    if (!port[one].allowances.empty()) fill.allowed_us[one] = port[one].allowances.begin()->first;
+  }
+  if (fill.rate == 0) ports_.erase(index);
+}
+
+Micros Queues::stay_us(ResourceIndex port, QueueClass queue) const {
+  return fills_around(port)[side_of(port)].stay_us[queue];
 }
 
 std::int64_t Queues::memory_of(NodeIndex node) const {
@@ -269,25 +346,40 @@ Queues::Fill Queues::fill(ResourceIndex port) const {
 
 bool Queues::has_input(ResourceIndex port, ResourceIndex link) const {
   const auto found = ports_.find(port);
-  return found != ports_.end() && std::ranges::count(found->second.links, link) > 0;
+  return found != ports_.end() && std::ranges::any_of(kQueueClasses, [&](QueueClass queue) {
+           return std::ranges::count(found->second[queue].links, link) > 0;
+         });
+}
+
+absl::InlinedVector<ResourceIndex, 8> Queues::inputs_of(ResourceIndex port) const {
+  absl::InlinedVector<ResourceIndex, 8> links;
+  const auto found = ports_.find(port);
+  if (found == ports_.end()) return links;
+  for (const QueueClass queue : kQueueClasses)
+    std::ranges::remove_copy(found->second[queue].links, std::back_inserter(links), kOwnFrames);
+  return links;
 }
 
 Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const {
   static const Port kUnused;
   const auto found = ports_.find(more.port);
   const Port& port = found == ports_.end() ? kUnused : found->second;
-  const auto place = std::ranges::find(port.links, more.input) - port.links.begin();
-  Input input = place == std::ssize(port.links) ? new_input(more) : port.inputs[place];
-  Arrivals arrivals = port.arrivals;
+  const Queue& queue = port[more.queue_class];
+  const auto place = std::ranges::find(queue.links, more.input) - queue.links.begin();
+  Input input = place == std::ssize(queue.links) ? new_input(more) : queue.inputs[place];
+  Arrivals arrivals = queue.arrivals;
   arrivals.add(input, -1);
+  const std::int64_t burst_before = input.burst_bytes;
   add_to(input, more, 1);
   if (less.rate > 0) add_to(input, less, -1);
+  if (input.joint_burst_bytes) *input.joint_burst_bytes += input.burst_bytes - burst_before;
   arrivals.add(input, 1);
 
   const Fills& both = fills_around(more.port);
   const Fill& before = both[side_of(more.port)];
-  Fill fill = fill_of(more.port, arrivals);
-  fill.allowed_us = std::min(before.allowed_us, more.queue_us);
+  Fill fill = more.queue_class == QueueClass::small ? fill_of(more.port, port.large.arrivals, arrivals)
+                                                    : fill_of(more.port, arrivals, port.small.arrivals);
+  fill.allowed_us = before.allowed_us;
   fill.keep_alives = before.keep_alives + more.keep_alives - less.keep_alives;
   fill = with_surroundings(more.port, fill, both);
   fill.switch_memory_bytes += fill.memory_bytes - before.memory_bytes;
@@ -303,7 +395,8 @@ std::optional<Queues::Limit> Queues::limit_passed(ResourceIndex port, const Fill
     if (node.port_buffer_bytes && fill.memory_bytes > *node.port_buffer_bytes) return Limit::port_memory;
     if (fill.switch_memory_bytes > node.buffer_bytes) return Limit::switch_memory;
   }
-  return fill.stay_us > fill.allowed_us ? std::optional(Limit::stay) : std::nullopt;
+  const bool is_late = fill.stay_us.large > fill.allowed_us.large || fill.stay_us.small > fill.allowed_us.small;
+  return is_late ? std::optional(Limit::stay) : std::nullopt;
 }
 
 std::string Queues::describe(ResourceIndex port, const Fill& fill, Limit limit) const {
@@ -326,8 +419,9 @@ std::string Queues::describe(ResourceIndex port, const Fill& fill, Limit limit) 
     case Limit::stay:
       break;
   }
-  return fmt::format("a frame can stay in its queue for {} us, and a chain's proof allows for only {}", fill.stay_us,
-                     fill.allowed_us);
+  const QueueClass late = fill.stay_us.small > fill.allowed_us.small ? QueueClass::small : QueueClass::large;
+  return fmt::format("a frame can stay in its queue for {} us, and a chain's proof allows for only {}",
+                     fill.stay_us[late], fill.allowed_us[late]);
 }
 
 }  // namespace hollowmere

@@ -1,19 +1,19 @@
 #pragma once
 
-// The capacity rule for segments. A port is the queue at the start of one direction of a paced link. Its segments count
-// at all times, also outside their runs, so no stall and no wrong clock can overfill it. docs/switches.md has the
-// proof. Rates are in bytes a slot.
+// What segments bring to each port, and the queue that this makes. A port is the queue at the start of one direction of
+// a paced link. Its segments count at all times, also outside their runs, so no stall and no wrong clock can overfill
+// it. model/levels.h ties the ports together, and docs/switches.md has the proof. Rates are in bytes a slot.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 #include <array>
-#include <compare>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "model/segment.h"
@@ -23,6 +23,17 @@ namespace hollowmere {
 // Stands for the input of a sender's own network card, which no cable limits.
 inline constexpr ResourceIndex kOwnFrames = 0;
 
+inline constexpr std::array kQueueClasses{QueueClass::large, QueueClass::small};
+
+template <class T>
+struct ByClass {
+  T large{};
+  T small{};
+
+  T& operator[](QueueClass queue) { return queue == QueueClass::small ? small : large; }
+  const T& operator[](QueueClass queue) const { return queue == QueueClass::small ? small : large; }
+};
+
 // What one pacer can bring to one port over one input: in any time t, a frame and what its rate gives in t + lag.
 // Segments that share a pacer count once, with the worst of their numbers.
 struct PortDraw {
@@ -31,22 +42,44 @@ struct PortDraw {
   NodeIndex sender = 0;
   Message message = Message::none;
   std::uint16_t pacer = 0;
+  QueueClass queue_class = QueueClass::large;
   std::int64_t rate = 0;
   std::int64_t frame_bytes = 0;
   Micros lag_us = 0;              // the send window, and the most that the ports before can have held a frame up
-  Micros queue_us = kMaxQueueUs;  // the longest stay here that the proof allows for
+  Micros queue_us = kMaxQueueUs;  // the longest stay here, of a segment that lists its queues
   std::uint8_t keep_alives = 0;   // the shares that it books for them, if it runs between two agents (model/pulses.h)
   // Its pacer takes as long over every frame as over one of `frame_bytes`, so the rate brings only whole frames.
   bool counts_frames = false;
-  auto operator<=>(const PortDraw&) const = default;
 
+  [[nodiscard]] auto key() const { return std::tuple(port, input, sender, message, pacer, queue_class); }
   [[nodiscard]] std::int64_t burst_bytes(Micros slot_us) const;
-  [[nodiscard]] bool shares_with(const PortDraw& other) const;
+  [[nodiscard]] bool shares_with(const PortDraw& other) const { return key() == other.key(); }
   void widen_to(const PortDraw& other);
 };
 
+// A segment, as its ports see it.
+struct Flow {
+  struct Leg {
+    ResourceIndex port = 0;
+    std::int32_t rate = 0;       // it differs from port to port only in room that is kept for others, and may be zero
+    std::int32_t listed_us = 0;  // zero unless the segment lists its queues
+    std::int32_t crossing_us = 0;
+  };
+
+  PortDraw first;  // what it brings to its first port, but for that port and its rate
+  absl::InlinedVector<Leg, 8> legs;
+  Micros allowance_us = kNever;  // for all its queues together, unless it lists them
+  Micros own_wait_us = 0;        // see own_wait_us()
+};
+
+// The part of the stay in a hosted device's own card that a segment's own lead causes. That smooths the burst which it
+// comes from, so it adds nothing to the lag. Zero for any other port.
+Micros own_wait_us(const Plant& plant, ResourceIndex port, std::int64_t rate);
+
 // Those of one chain's grants and fallbacks. No switch can tell whether a fallback is needed, so they count in full.
-std::vector<PortDraw> port_draws_of(const Plant& plant, std::span<const Grant* const> grants);
+std::vector<Flow> flows_of(const Plant& plant, std::span<const Grant* const> grants);
+// The draws of one chain's flows, sorted by their keys. Their lags leave out the levels.
+std::vector<PortDraw> merged_draws(std::span<const Flow> flows);
 
 // The most that the rates of a port may add up to, before any keep-alives are counted.
 std::int64_t highest_rate(const Plant& plant, ResourceIndex port);
@@ -57,10 +90,10 @@ class Queues {
   // A port in the worst case that its draws allow.
   struct Fill {
     std::int64_t rate = 0;
-    Micros stay_us = 0;                    // of one frame, until it has left
-    Micros allowed_us = kMaxQueueUs;       // the shortest stay that any of its segments' proofs allows for
-    std::int64_t memory_bytes = 0;         // zero for a sender's own card, which has its host's memory
-    std::int64_t switch_memory_bytes = 0;  // of all the switch's ports
+    ByClass<Micros> stay_us;                               // of one frame, until it has left
+    ByClass<Micros> allowed_us{kMaxQueueUs, kMaxQueueUs};  // the shortest stay that any segment lists for it
+    std::int64_t memory_bytes = 0;                         // zero for a sender's own card, which has its host's memory
+    std::int64_t switch_memory_bytes = 0;                  // of all the switch's ports
     // Keep-alives go both ways, so a segment takes some rate from the link's other direction too.
     std::int64_t keep_alives = 0;  // the draws' shares, in both directions together
     std::int64_t opposite_rate = 0;
@@ -70,14 +103,21 @@ class Queues {
   // The plant must outlive this.
   explicit Queues(const Plant& plant) : plant_(&plant) {}
 
-  // Adds with a sign of 1, and takes away with -1.
-  void add(const PortDraw& draw, std::int32_t sign);
-  // A copy on which to try these draws. It knows only their ports, and their switches' memory.
-  [[nodiscard]] Queues excerpt(std::span<const PortDraw> draws) const;
+  // Books `after` in the place of `before`, either of which may be empty. This and the next two take effect only with
+  // refresh(), until which the port must not be read.
+  void shift(const PortDraw& before, const PortDraw& after);
+  void set_lag(const PortDraw& booked, Micros lag_us);
+  // Tells a port whether all that the port `input` sends in a class comes to it. Then those bursts are together no
+  // larger than they were there, but for what foreign frames add. Says whether that has changed anything.
+  bool set_fed_whole(ResourceIndex port, ResourceIndex input, QueueClass queue, bool is_whole);
+  void refresh(ResourceIndex port);
 
+  [[nodiscard]] Micros stay_us(ResourceIndex port, QueueClass queue) const;
   [[nodiscard]] Fill fill(ResourceIndex port) const;
   // Whether any of the port's draws come in over that link.
   [[nodiscard]] bool has_input(ResourceIndex port, ResourceIndex link) const;
+  // The links over which they come in.
+  [[nodiscard]] absl::InlinedVector<ResourceIndex, 8> inputs_of(ResourceIndex port) const;
   // As it would be with `more`, in the place of `less`. That is a booked draw on the same port and input, or empty.
   [[nodiscard]] Fill fill_with(const PortDraw& more, const PortDraw& less) const;
   // The first limit that the port would pass, if any.
@@ -103,12 +143,14 @@ class Queues {
   struct Input {
     std::int64_t rate = 0;
     std::int64_t burst_bytes = 0;
+    std::optional<std::int64_t> joint_burst_bytes;  // another bound on that, if it is fed whole
     // The cable itself brings at most this burst, and then its line rate. All are zero for a sender's own frames.
     std::int64_t line_rate = 0;
     std::int64_t line_burst_bytes = 0;
     std::int64_t line_bytes_in_a_step = 0;
     // The most that its draws bring until the end of each step. The sums may wrap around, and are then not used.
     Steps bytes_by_step{};
+    bool is_counted = false;  // in its port's arrivals
   };
   // What a port's inputs bring together. A change of one input needs no look at the others.
   struct Arrivals {
@@ -121,20 +163,30 @@ class Queues {
     absl::InlinedVector<Corner, 2> corners;  // the earliest first
     Steps bytes_by_step{};                   // as far as their cables can pass them
   };
-  struct Port {
+  // One class of a port.
+  struct Queue {
     absl::InlinedVector<ResourceIndex, 4> links;  // of the inputs
     absl::InlinedVector<Input, 1> inputs;
     Arrivals arrivals;
-    absl::btree_map<Micros, std::int32_t> allowances;  // how many draws have each queue_us
+    absl::btree_map<Micros, std::int32_t> allowances;  // how many draws list each queue_us
+    std::int64_t keep_alives = 0;
+  };
+  using Port = ByClass<Queue>;
+  // What one class can count on.
+  struct Service {
+    std::int64_t rate = 0;
+    std::int64_t bytes_first = 0;  // of others, which may go before it
   };
   // A link's two ports, each without the switch's memory and the other direction.
   using Fills = std::array<Fill, 2>;
 
   [[nodiscard]] Input new_input(const PortDraw& draw) const;
+  Input& open_input(Queue& queue, const PortDraw& draw);
   void add_to(Input& input, const PortDraw& draw, std::int32_t sign) const;
-  [[nodiscard]] Fill fill_of(ResourceIndex port, const Arrivals& arrivals) const;
+  [[nodiscard]] Fill fill_of(ResourceIndex port, const Arrivals& large, const Arrivals& small) const;
+  [[nodiscard]] Service service_of(ResourceIndex port, QueueClass queue, const Arrivals& small) const;
   [[nodiscard]] static std::int64_t backlog_bytes(const Arrivals& arrivals, std::int64_t capacity);
-  [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Arrivals& arrivals,
+  [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t capacity,
                                                std::int64_t to_beat) const;
   [[nodiscard]] Micros step_us(ResourceIndex port) const;
   [[nodiscard]] const Fills& fills_around(ResourceIndex port) const;

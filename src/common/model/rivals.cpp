@@ -18,4 +18,8 @@ bool are_rivals(const Plant& plant, const Grant& one, const Grant& other) {
          one.hops.end();
 }
 
+bool may_be_distant_rivals(const Grant& one, const Grant& other) {
+  return std::ranges::any_of(one.hops, &Hop::is_paced) && std::ranges::any_of(other.hops, &Hop::is_paced);
+}
+
 }  // namespace hollowmere

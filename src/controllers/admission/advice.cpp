@@ -6,6 +6,7 @@
 
 #include "admission/booking.h"
 #include "admission/make_room.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -61,6 +62,14 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
     return put != nullptr && put->refusal && lacks_room(**put->refusal) ? put : nullptr;
   };
   const bool tries = std::ranges::count_if(steps, put_that_lacks_room) <= kMostTrials;
+  // The planner knows this only until its next plan.
+  std::vector<const Chain*> in_the_way;
+  for (ledger::Step& step : steps) {
+    const ledger::Put* put = put_that_lacks_room(step);
+    const bool is_at_a_port = put != nullptr && (*put->refusal)->shortage &&
+                              holders.tables().plant->is_paced((*put->refusal)->shortage->resource);
+    in_the_way.push_back(is_at_a_port ? holders.find(planner.search().ports().in_the_way_of(*put->spec)) : nullptr);
+  }
   std::optional<Request> with_room;
   if (tries && !request.make_room)
     make_room(planner, holders, with_room.emplace(request), progress, request.plans_for_advice);
@@ -69,7 +78,13 @@ void advise(planner::Planner& planner, const Holders& holders, Request& request,
     ledger::Put* put = put_that_lacks_room(steps[index]);
     if (put == nullptr) continue;
     Refusal refusal = **put->refusal;
-    name_holders(holders, *put->spec, refusal);
+    if (const Chain* tight = in_the_way[index]) {
+      refusal.chains.push_back(tight->id());
+      refusal.message +=
+          "; the chain in the way is " + (tight->id() == put->spec->id ? "this one itself" : tight->id());
+    } else {
+      name_holders(holders, *put->spec, refusal);
+    }
     // Without a move, it is the ledger that has changed since the refusal.
     refusal.make_room_helps =
         with_room && !with_room->decide.moves.empty() && !std::get<ledger::Put>(with_room->decide.steps[index]).refusal;

@@ -63,6 +63,15 @@ std::vector<const Chain*> Holders::of(ResourceIndex resource) const {
   return chains;
 }
 
+const Chain* Holders::find(ChainKey key) const {
+  const Chain* found = nullptr;
+  if (key == kNoChain) return found;
+  tables_.chains.for_each([&](const ChainPtr& chain) {
+    if (chain && !chain->grants.empty() && chain->grants.front().grant->chain == key) found = chain.get();
+  });
+  return found;
+}
+
 std::vector<ResourceIndex> Holders::near(const Spec& spec) const {
   const Plant& plant = *tables_.plant;
   const std::vector<std::uint32_t> from_source = distances_from(plant, spec.source);

@@ -20,6 +20,8 @@ class Holders {
   }
   // Those that take the most of it come first.
   [[nodiscard]] std::vector<const Chain*> of(ResourceIndex resource) const;
+  // Null if no chain with that key holds anything.
+  [[nodiscard]] const Chain* find(ChainKey key) const;
   // The resources that are held and that the spec could use, those nearest to its way first.
   [[nodiscard]] std::vector<ResourceIndex> near(const Spec& spec) const;
 

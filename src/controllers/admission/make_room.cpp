@@ -9,6 +9,7 @@
 #include "admission/ejections.h"
 #include "base/containment.h"
 #include "model/protection.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -65,6 +66,9 @@ class Search {
   Grants place(const Spec& spec, std::optional<ResourceIndex> at_fault, std::int64_t plans) {
     plans_left_ = plans;
     if (Grants grants = gone_.empty() ? Grants() : plan_without(spec, {}); !grants.empty()) return book(grants);
+    if (at_fault && holders_.tables().plant->is_paced(*at_fault)) {
+      if (Grants grants = renew_allowances(spec, plans / 2); !grants.empty()) return grants;
+    }
     std::vector<ResourceIndex> resources = holders_.near(spec);
     if (Grants grants = take_a_seat(spec, resources, plans * 2 / 3); !grants.empty()) return grants;
     if (!spec.stages.empty()) {
@@ -114,6 +118,29 @@ class Search {
       if (chains.size() < kMostCandidates && std::ranges::count(chains, chain) == 0 && may_leave(*chain))
         chains.push_back(chain);
     }
+  }
+
+  // A chain whose allowance is used up need not go elsewhere. Planned anew, it gets headroom above today's levels. So
+  // this moves the chains in the way one after another, until the spec fits.
+  Grants renew_allowances(const Spec& spec, std::int64_t kept) {
+    const std::size_t booked = booked_.size();
+    const std::size_t moved = moves_.size();
+    const std::size_t gone = gone_.size();
+    while (plans_left_ > kept && !progress_.abandoned) {
+      if (Grants grants = plan_without(spec, {}); !grants.empty()) return book(grants);
+      const Chain* tight = holders_.find(planner_.search().ports().in_the_way_of(spec));
+      if (tight == nullptr || !may_leave(*tight)) break;
+      const Grants place = plan_move(*tight, *tight->spec);
+      if (place.empty()) break;
+      moves_.push_back({tight->id(), tight->revision, book(place)});
+      settled_.insert(tight->id());
+      std::ranges::copy(hollowmere::grants_of(*tight), std::back_inserter(gone_));
+    }
+    for (const ledger::Move& move : std::span(moves_).subspan(moved)) settled_.erase(move.id);
+    unbook_from(booked);
+    moves_.resize(moved);
+    gone_.resize(gone);
+    return {};
   }
 
   // A chain with a later deadline or a free phase may find a seat where this one cannot, and leave it its own.

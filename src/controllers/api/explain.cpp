@@ -18,6 +18,7 @@
 #include "format/write.h"
 #include "ledger/roster.h"
 #include "model/graph.h"
+#include "model/passive.h"
 #include "model/protection.h"
 #include "model/segment.h"
 #include "model/state.h"
@@ -43,9 +44,10 @@ void add_segment(Object& out, const Plant& plant, const Segment& segment) {
     out.add("packet_bytes", plant.layout().packets.mtu)
         .add("packet_delay_ns", interval_ns - static_cast<std::int64_t>(sending_ns));
   }
+  out.add("queue_us", segment.allowance_us()).add("class", name_of(segment.queue_class()));
   out.objects("queues", segment.hops, [&](Object& entry, const Hop& hop) {
     add_resource(entry, plant, hop.resource);
-    entry.add("queue_us", +hop.queue_us);
+    if (segment.lists_its_queues()) entry.add("queue_us", +hop.queue_us);
   });
 }
 

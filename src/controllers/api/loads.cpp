@@ -44,7 +44,8 @@ Rows rows_of(const Plant& plant, PartIndex part, const std::vector<ChainPtr>& ch
     for (const Holding& holding : chain->grants) {
       if (with_fallbacks || !holding.grant->is_fallback()) grants.push_back(holding.grant.get());
     }
-    for (const PortDraw& draw : port_draws_of(plant, std::span(grants).subspan(first))) rates[draw.port] += draw.rate;
+    for (const PortDraw& draw : merged_draws(flows_of(plant, std::span(grants).subspan(first))))
+      rates[draw.port] += draw.rate;
   }
   for_each_load(plant, grants, [&](ResourceIndex resource, std::span<const std::int64_t> slots) {
     if (rows.contains(resource)) rows[resource].assign(slots.begin(), slots.end());

@@ -1,5 +1,6 @@
 #include "api/survey.h"
 
+#include "model/levels.h"
 #include "model/occupancy.h"
 
 namespace hollowmere::api {
@@ -57,7 +58,7 @@ class Surveys::Books {
     const auto load = [&](ResourceIndex one) {
       // A segment books its rate at all times.
       if (plant()->is_paced(one))
-        return load_of(std::array{occupancy_.queues().fill(one).rate}, plant()->capacity(one));
+        return load_of(std::array{occupancy_.levels().queues().fill(one).rate}, plant()->capacity(one));
       Load all = load_of(occupancy_.row(one), plant()->capacity(one));
       if (const Reserve* kept = occupancy_.reserve(one))
         all.reserve = load_of(kept->row(), plant()->capacity(one)).mean;

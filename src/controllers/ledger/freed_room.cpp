@@ -1,12 +1,14 @@
 #include "ledger/freed_room.h"
 
 #include <algorithm>
-#include <array>
+#include <bit>
+#include <tuple>
 
 #include "ledger/ledger.h"
 #include "ledger/lifecycle.h"
 #include "ledger/lost_grants.h"
-#include "model/queues.h"
+#include "model/levels.h"
+#include "model/passive.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -46,13 +48,20 @@ void add_segment(Tables& tables, const Segment& segment, const Holding& gone) {
   entry.travel_us = std::max(entry.travel_us, travel_us(plant, segment));
   if (is_of_a_camera) entry.linger_us = std::max(entry.linger_us, linger_us(gone));
   entry.until_us = 0;
-  const Grant alone{.hops = {segment.hops.begin(), segment.hops.end()}};
-  for (const PortDraw& draw : port_draws_of(plant, std::array{&alone})) {
-    auto share = std::ranges::find_if(
-        entry.shares, [&](const FreedRoom::Share& one) { return one.port == draw.port && one.input == draw.input; });
-    if (share == entry.shares.end()) share = entry.shares.insert(share, {draw.port, draw.input});
-    share->rate += draw.rate;
-    share->burst_bytes += draw.burst_bytes(plant.timing().slot_us);
+  const PortDraw sent{.rate = segment.run().amount,
+                      .frame_bytes = segment.hops.front().frame_bytes,
+                      .lag_us = send_window_us(plant, segment.sender(plant))};
+  FreedRoom::Share own{.input = kOwnFrames, .queue_class = segment.queue_class()};
+  const auto place_of = [](const FreedRoom::Share& one) {
+    return std::tie(one.port, one.input, one.before, one.queue_class);
+  };
+  for (const Hop& hop : segment.hops) {
+    own.port = hop.resource;
+    auto share = std::ranges::find(entry.shares, place_of(own), place_of);
+    if (share == entry.shares.end()) share = entry.shares.insert(share, own);
+    share->rate += sent.rate;
+    share->burst_bytes += sent.burst_bytes(plant.timing().slot_us);
+    own.before.push_back(own.input = hop.resource);
   }
   tables.freed_room.push_back(std::make_shared<const FreedRoom>(std::move(entry)));
 }
@@ -83,26 +92,46 @@ bool may_be_in_use(const Tables& tables, const FreedRoom& room) {
           is_out_of_touch(tables.health[node_part(room.receiver)].condition));
 }
 
-// The ports of a switch share its memory, so all of those count.
-bool needs_freed_room(const Tables& tables, const Queues& booked, const Grant& grant) {
-  const Plant& plant = *tables.plant;
-  std::vector<PortDraw> draws = port_draws_of(plant, std::array{&grant});
-  const std::size_t own = draws.size();
-  absl::flat_hash_set<NodeIndex> passed;
-  for (const PortDraw& draw : draws) passed.insert(plant.from(draw.port));
-  for (const FreedRoomPtr& room : tables.freed_room) {
-    const bool is_its_own_camera =
-        room->linger_us > 0 && std::ranges::count(std::span(draws).first(own), room->sender, &PortDraw::sender) > 0;
-    if (is_its_own_camera || !may_be_in_use(tables, *room)) continue;
-    for (const FreedRoom::Share& one : room->shares) {
-      if (plant.has_part(part_of(one.port)) && passed.contains(plant.from(one.port)))
-        draws.push_back({.port = one.port, .input = one.input, .rate = one.rate, .frame_bytes = one.burst_bytes});
-    }
+// Each share is a flow of its own, which brings nothing to the ports before its last.
+std::vector<Flow> flows_in(const Plant& plant, const FreedRoom& room) {
+  std::vector<Flow> flows;
+  for (const FreedRoom::Share& share : room.shares) {
+    if (!plant.has_part(part_of(share.port))) continue;
+    Flow& flow = flows.emplace_back();
+    flow.first = {.input = share.before.empty() ? share.input : kOwnFrames,
+                  .pacer = static_cast<std::uint16_t>(flows.size()),
+                  .queue_class = share.queue_class,
+                  .frame_bytes = share.burst_bytes};
+    for (const ResourceIndex port : share.before)
+      flow.legs.push_back({.port = port, .crossing_us = static_cast<std::int32_t>(longest_crossing_us(plant, port))});
+    flow.legs.push_back({share.port, static_cast<std::int32_t>(std::min<std::int64_t>(share.rate, INT32_MAX))});
   }
-  Queues queues = booked.excerpt(draws);
-  for (const PortDraw& draw : std::span(draws).subspan(own)) queues.add(draw, 1);
-  return std::ranges::any_of(std::span(draws).first(own),
-                             [&](const PortDraw& draw) { return queues.is_overbooked(draw.port); });
+  return flows;
+}
+
+// A grant lengthens the queues after its own too, so freed room counts wherever it lies. The levels with that room are
+// kept from call to call, since a failure frees thousands of segments, and brings as many repairs.
+bool needs_freed_room(const Tables& tables, Occupancy& booked, const Grant& grant) {
+  const Plant& plant = *tables.plant;
+  auto& [levels, counted] = booked.levels_in_use();
+  const auto segments = segments_of(grant.hops);
+  absl::flat_hash_set<const void*> in_use;
+  for (const FreedRoomPtr& room : tables.freed_room) {
+    const auto is_its_sender = [&](const Segment& segment) { return segment.sender(plant) == room->sender; };
+    const bool is_its_own_camera = room->linger_us > 0 && std::ranges::any_of(segments, is_its_sender);
+    if (is_its_own_camera || !may_be_in_use(tables, *room)) continue;
+    in_use.insert(room.get());
+    if (counted.insert(room).second) levels.set(std::bit_cast<ChainKey>(room.get()), flows_in(plant, *room));
+  }
+  absl::erase_if(counted, [&, &all = levels](const std::shared_ptr<const void>& room) {
+    if (in_use.contains(room.get())) return false;
+    all.set(std::bit_cast<ChainKey>(room.get()), {});
+    return true;
+  });
+  levels.settle();  // also with nothing freed, or the first repair would have all bookings to catch up on
+  if (in_use.empty()) return false;
+  return std::ranges::any_of(
+      grant.hops, [&all = levels](const Hop& hop) { return hop.is_paced() && all.is_overbooked(hop.resource); });
 }
 
 }  // namespace
@@ -130,7 +159,7 @@ void note_freed_room(Tables& tables, const Chain* before, const Chain& after) {
   if (awaits(before) && !awaits(&after)) std::erase(tables.awaiting_room, after.id());
 }
 
-bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding) {
+bool must_await_room(const Tables& tables, Occupancy& booked, const Version& version, const Holding& holding) {
   if (!is_marked(tables, *holding.grant)) return false;
   // Such a grant would not start, and a chain must be able to leave a bad place, or the very nodes that are not heard.
   // An armed spec gets the frames whatever happens.
@@ -175,7 +204,7 @@ void Ledger::end_waits_for_room() {
     std::optional<Draft> chain;
     for (const Version* version : before->all_versions()) {
       for (const Holding& holding : version->grants) {
-        if (!holding.awaits_room || must_await_room(tables_, occupancy_.queues(), *version, holding)) continue;
+        if (!holding.awaits_room || must_await_room(tables_, occupancy_, *version, holding)) continue;
         if (!chain) chain.emplace(*before);
         chain->find_grant(holding.id).holding->awaits_room = false;
       }

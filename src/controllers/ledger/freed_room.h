@@ -19,7 +19,7 @@
 #include "model/chain.h"
 
 namespace hollowmere {
-class Queues;
+class Occupancy;
 }
 
 namespace hollowmere::ledger {
@@ -63,7 +63,7 @@ void note_freed_room(Tables& tables, const Chain* before, const Chain& after);
 
 // Whether a holding of that version, which is booked in `booked`, has to await its room. After a restore a new spec's
 // also waits for the agents that have yet to be heard, since any room may be that of a grant which the backup lacks.
-bool must_await_room(const Tables& tables, const Queues& booked, const Version& version, const Holding& holding);
+bool must_await_room(const Tables& tables, Occupancy& booked, const Version& version, const Holding& holding);
 
 // Whether a Vacated command at that plant time would end a hosted camera's room, or begin its last wait, with no word
 // of any agent.

@@ -381,7 +381,7 @@ ChainPtr Ledger::publish(const ChainPtr& before, Draft draft, Telling telling) {
   if (draft.committed.state != State::displaced) draft.old_room.reset();
   for (const auto& [id, grant] : added) {
     if (const auto [version, holding] = draft.find_grant(id); holding != nullptr) {
-      holding->awaits_room = must_await_room(tables_, occupancy_.queues(), *version, *holding);
+      holding->awaits_room = must_await_room(tables_, occupancy_, *version, *holding);
     } else {
       occupancy_.release(*grant);
     }

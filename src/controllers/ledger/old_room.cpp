@@ -89,27 +89,43 @@ void keep_slots(Level& held, const Occupancy& occupancy, const Plant& plant, Res
   room.rest.push_back(std::make_shared<const Grant>(std::move(rest)));
 }
 
+// Gives the hop the shortest `queue_us` with which `fits` holds, but no less than was stated.
+void allow_the_least(Hop& hop, std::uint16_t stated_us, const auto& fits) {
+  const auto is_too_short = [&](std::int32_t us) {
+    hop.queue_us = static_cast<std::uint16_t>(us);
+    return !fits();
+  };
+  const auto stays = std::views::iota(std::int32_t{stated_us}, std::int32_t{kMaxQueueUs});
+  if (is_too_short(stated_us))
+    hop.queue_us = static_cast<std::uint16_t>(*std::ranges::partition_point(stays, is_too_short));
+}
+
 // Queues do not add up as slots do. So at each port this keeps as much of the segment's rate as fits, and books that.
-// If the queue is then longer than the segment's proof allows, the rest allows just that, so nobody makes it longer
+// If its frames then stay longer than the segment's proof allows, the rest allows just that, so nobody makes it longer
 // still.
 void keep_segment(Occupancy& occupancy, const Grant& old, const Segment& segment, OldRoom& room) {
   Grant rest{.period_us = old.period_us, .hops = {segment.hops.begin(), segment.hops.end()}, .chain = next_key(room)};
-  for (Hop& hop : rest.hops) hop.runs.front().amount = 0;
-  for (Hop& hop : rest.hops) {
-    const auto fits = [&](std::int32_t rate, std::int32_t queue_us) {
-      hop.runs.front().amount = rate;
-      hop.queue_us = static_cast<std::uint16_t>(queue_us);
-      const bool is_within = occupancy.book(std::make_shared<const Grant>(rest));
-      occupancy.release(rest);
-      return is_within;
-    };
-    const auto stays = std::views::iota(std::int32_t{hop.queue_us}, std::int32_t{kMaxQueueUs});
-    if (fits(segment.run().amount, hop.queue_us)) continue;
-    const auto rates = std::views::iota(1, segment.run().amount + 1);
-    const std::int32_t rate =
-        *std::ranges::partition_point(rates, [&](std::int32_t one) { return fits(one, kMaxQueueUs); }) - 1;
-    const auto is_too_short = [&](std::int32_t stay_us) { return rate > 0 && !fits(rate, stay_us); };
-    fits(rate, *std::ranges::partition_point(stays, is_too_short));
+  const auto fits = [&] {
+    const bool is_within = occupancy.book(std::make_shared<const Grant>(rest));
+    occupancy.release(rest);
+    return is_within;
+  };
+  if (!fits()) {
+    for (Hop& hop : rest.hops) {
+      hop.runs.front().amount = 0;
+      if (hop.queue_us > 0) hop.queue_us = kMaxQueueUs;
+    }
+    for (Hop& hop : rest.hops) {
+      const auto fits_at = [&](std::int32_t rate) {
+        hop.runs.front().amount = rate;
+        return fits();
+      };
+      const std::uint16_t stated_us = segment.hops[&hop - rest.hops.data()].queue_us;
+      if (!fits_at(segment.run().amount))
+        fits_at(*std::ranges::partition_point(std::views::iota(1, segment.run().amount + 1), fits_at) - 1);
+      if (segment.lists_its_queues()) allow_the_least(hop, stated_us, fits);
+    }
+    if (!segment.lists_its_queues()) allow_the_least(rest.hops.front(), segment.hops.front().queue_us, fits);
   }
   occupancy.book(room.rest.emplace_back(std::make_shared<const Grant>(std::move(rest))));
 }

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "model/frames.h"
 #include "model/graph.h"
+#include "model/levels.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -40,9 +41,18 @@ std::int64_t free_on(const Plant& plant, const Occupancy& occupancy, ResourceInd
   const std::int64_t slots = plant.timing().slots();
   // Segments book a rate, and no slots.
   if (is_link_resource(resource) && plant.is_paced(resource))
-    return (highest_rate(plant, resource) - occupancy.queues().fill(resource).rate) * slots;
+    return (highest_rate(plant, resource) - occupancy.levels().queues().fill(resource).rate) * slots;
   const std::int64_t repeats = row.empty() ? 0 : slots / std::ssize(row);
   return plant.capacity(resource) * slots - repeats * std::accumulate(row.begin(), row.end(), std::int64_t{0});
+}
+
+// Whether a port's queue could not grow much within its memory and the allowances of its segments.
+bool is_queue_short(const Levels& levels, ResourceIndex port) {
+  Queues::Fill fill = levels.within_allowances(port, levels.queues().fill(port));
+  for (const QueueClass queue : kQueueClasses) fill.stay_us[queue] = kSlack * levels.level(port, queue);
+  fill.memory_bytes *= kSlack;
+  fill.switch_memory_bytes *= kSlack;
+  return levels.queues().limit_passed(port, fill).has_value();
 }
 
 // The least that such a message books on a link, over the hyperperiod. A segment books its rate all the time, so a
@@ -154,6 +164,7 @@ bool Scarcity::is_link_scarce(const Tables& tables, const Occupancy& occupancy, 
     // Only switches forward. So a device's link serves that device alone, and an edge node's those who may use it.
     if (plant.nodes()[end].kind == NodeKind::device) return bytes_at_.contains(end);
   }
+  if (plant.is_paced(link) && is_queue_short(occupancy.levels(), link)) return true;
   const auto is_edge = [&](NodeIndex end) { return plant.nodes()[end].kind == NodeKind::edge; };
   if (const auto* const edge = std::ranges::find_if(ends, is_edge); edge != ends.end()) {
     if (!may_use(plant, *edge)) return false;

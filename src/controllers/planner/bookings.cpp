@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "model/frames.h"
+#include "model/levels.h"
 #include "model/sharing.h"
 
 namespace hollowmere::planner {
@@ -66,6 +67,7 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
       edges_(topology.edge_count()),
       versions_(edges_.size(), 1),
       districts_(topology.district_count(), {.price = price_at(0)}) {
+  occupancy_.skip_rechecks();
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
     for (const Plant::Port& port : plant->ports(node)) {
       meters_[port.out] = {0, 0, plant->capacity(port.out), topology.number_of(port.out)};
@@ -109,7 +111,8 @@ void Bookings::count(const Grant& grant, std::int32_t sign) {
   forget_answers();
   for (const Hop& hop : grant.hops) {
     if (hop.is_paced())
-      meter_link(hop.resource, occupancy_.queues().fill(hop.resource).rate * slots_ - meters_[hop.resource].load);
+      meter_link(hop.resource,
+                 occupancy_.levels().queues().fill(hop.resource).rate * slots_ - meters_[hop.resource].load);
   }
   if (grant.is_fallback() || !grant.seats.empty()) meter_reserve(grant);
   if (grant.is_fallback()) return;

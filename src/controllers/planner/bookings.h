@@ -105,6 +105,8 @@ class Bookings {
     return waste_in(open_batches_.has_seats() ? topology_.district_of(edge) : 0);
   }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
+  // For trials, which leave them as they are.
+  [[nodiscard]] Levels& levels() { return occupancy_.levels(); }
   [[nodiscard]] const OpenBatches& open_batches() const { return open_batches_; }
   // Batches that are being emptied, and so take nobody.
   [[nodiscard]] std::vector<BatchPlace>& closing() { return closing_; }

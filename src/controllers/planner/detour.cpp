@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "analysis/proof.h"
+#include "model/levels.h"
 #include "model/pacers.h"
 #include "model/protection.h"
 #include "model/sharing.h"
@@ -190,11 +191,12 @@ std::vector<NodeIndex> Detours::spares_for(NodeIndex failed, std::span<const Par
   const Borrowing borrowing(occupancy, {}, covers, false);
   // No reserve is shared in a queue, so a spare's port fills up long before its lanes do.
   const std::vector<PortDraw> draws =
-      plant_.has_segments() ? port_draws_of(plant_, std::array{&twin_}) : std::vector<PortDraw>();
+      plant_.has_segments() ? merged_draws(flows_of(plant_, std::array{&twin_})) : std::vector<PortDraw>();
+  const Levels& levels = occupancy.levels();
   const auto has_port_for = [&](ResourceIndex link) {
     return std::ranges::all_of(draws, [&](PortDraw draw) {
       return plant_.to(std::exchange(draw.port, link)) != failed || !plant_.is_paced(link) ||
-             !occupancy.queues().limit_passed(link, occupancy.queues().fill_with(draw, {}));
+             !levels.queues().limit_passed(link, levels.within_allowances(link, levels.queues().fill_with(draw, {})));
     });
   };
   std::vector<std::int32_t> lent;

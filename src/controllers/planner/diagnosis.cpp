@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "analysis/survival.h"
 #include "model/frames.h"
+#include "model/levels.h"
 #include "model/remnant.h"
 #include "model/state.h"
 #include "model/state_copy.h"
@@ -273,7 +274,8 @@ class Diagnosis {
     if (empty) return period * plant_.capacity(resource);
     std::int64_t available = 0;
     if (plant_.is_paced(resource)) {
-      available = period * (plant_.capacity(resource) - search_.bookings().occupancy().queues().fill(resource).rate);
+      available =
+          period * (plant_.capacity(resource) - search_.bookings().occupancy().levels().queues().fill(resource).rate);
     } else if (is_link_resource(resource)) {
       std::vector<std::int32_t> free(period);
       search_.bookings().read_free(resource, free, search_.effort());

@@ -143,6 +143,7 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
   // An empty plant has nothing to keep tidy.
   if (!quick && filter.empty) return;
   costs_.forget_strikes();
+  int full_stretches = result.full_stretches;
   for (int tried = 0; tried < pass.tries && effort_.left() > (quick ? 0 : progress.kept_for_quick); ++tried) {
     if (!find_route(spec, filter, pass.aim, false)) {
       const bool too_far = costs_.reached_horizon() && !router_.has_ruled_out();
@@ -153,6 +154,8 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
     }
     const Fit outcome = fit(spec, filter, pass, result);
     if (effort_.spent()) return;
+    // No other route leads around a stretch. Only a quicker one may help, since it lets the rate there be lower.
+    if (std::exchange(full_stretches, result.full_stretches) < result.full_stretches && (!quick || tried > 0)) return;
     progress.too_slow |= outcome == Fit::too_slow;
     progress.quick_tries += quick && outcome == Fit::no_slots ? 1 : 0;
     if (outcome == Fit::too_slow && !result.grant && quick && !std::exchange(progress.bounded, true))
@@ -273,6 +276,7 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
     result.shortage_cost = route_[miss.leg].cost;
   }
   result.late = std::min(result.late, miss.late);
+  if (miss.shortage.needed > 0 && is_on_a_stretch(miss.shortage.resource)) ++result.full_stretches;
   if (miss.wait > 0) costs_.strike(route_[miss.leg].resource, std::min(miss.wait, std::max<Slots>(allowed, 1)));
   if (miss.wait > 0 && std::ranges::count(route_, route_[miss.leg].resource, &Leg::resource) > 1)
     costs_.penalize(route_[miss.leg].resource);
@@ -280,6 +284,10 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
   for (const Leg& leg : route_) {
     if (!leg.is_link() || miss.wait == 0) costs_.strike(leg.resource, 0);
   }
+}
+
+bool GrantSearch::is_on_a_stretch(ResourceIndex port) {
+  return std::ranges::any_of(stretches(), [&](const Stretch& one) { return std::ranges::count(one.links, port) > 0; });
 }
 
 // The bound search looks at each stage by itself.
@@ -316,7 +324,15 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
     carry().expect_loads_of(grant);
     return false;
   }
-  if (plant().has_segments() && !ports().fits_together(grant)) return false;
+  if (const std::optional<Obstacle> obstacle = plant().has_segments() ? ports().obstacle_to(grant) : std::nullopt) {
+    ports().note_cause(*obstacle);
+    costs_.penalize(obstacle->cause);
+    if (is_on_a_stretch(obstacle->cause)) ++result.full_stretches;
+    const Hop& hop = *std::ranges::find(grant.hops, obstacle->cause, &Hop::resource);
+    result.shortage = {hop.resource,
+                       std::int64_t{hop.runs.front().amount} * (spec.period_us / plant().timing().slot_us), 0};
+    return false;
+  }
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
   if (!fits_as_booked(proven)) return false;
   result.grant = std::move(proven);

@@ -19,6 +19,7 @@ struct SearchResult {
   Slots late = kForever;             // the least time by which a try missed the deadline
   std::optional<Shortage> shortage;  // the dearest resource that held a try up
   float shortage_cost = 0;
+  int full_stretches = 0;  // how often a port on a stretch held a try up
 };
 
 // A few tries with one aim. Each avoids what held up those before it.
@@ -42,8 +43,7 @@ class GrantSearch {
   [[nodiscard]] Bookings& bookings() { return bookings_; }
   [[nodiscard]] Stretches& stretches() { return router_.stretches(); }
   [[nodiscard]] PortRoom& ports() { return router_.ports(); }
-  // They hold until the next call.
-  void keep_paces(std::vector<CameraPace> paces) { segments_.keep_paces(std::move(paces)); }
+  [[nodiscard]] SegmentFitter& segments() { return segments_; }
   [[nodiscard]] CarryRoom& carry() { return router_.carry(); }
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] Effort& effort() { return effort_; }
@@ -86,6 +86,7 @@ class GrantSearch {
   Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
+  bool is_on_a_stretch(ResourceIndex port);
   [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool fits_as_booked(const GrantPtr& grant);
   bool accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result);

@@ -8,6 +8,7 @@
 #include "analysis/rate_advice.h"
 #include "analysis/service.h"
 #include "base/containment.h"
+#include "model/passive.h"
 #include "planner/camera_phase.h"
 #include "planner/diagnosis.h"
 #include "planner/graph_search.h"
@@ -20,6 +21,8 @@
 namespace hollowmere::planner {
 namespace {
 
+using Grants = std::vector<GrantPtr>;
+
 // The search prices a seat by the lanes that it adds. A call can grow by more, if simulated frames sit in its batch.
 bool has_seat_without_process(Planner& planner, const Plan& plan) {
   const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
@@ -29,6 +32,14 @@ bool has_seat_without_process(Planner& planner, const Plan& plan) {
   for (const GrantPtr& grant : *grants) fits &= planner.book(grant);
   for (const GrantPtr& grant : *grants) planner.release(*grant);
   return !fits;
+}
+
+// One segment without headroom can close a whole hall to later chains. A small plant has few of those to lose, and its
+// owner would sooner have the tight chain.
+bool has_many_devices(const Plant& plant) {
+  constexpr std::ptrdiff_t kFewDevices = 64;
+  const auto is_device = [](const Node& node) { return node.kind == NodeKind::device && !node.removed; };
+  return std::ranges::count_if(plant.nodes(), is_device) > kFewDevices;
 }
 
 // Other plans are only a part of what the spec asks for.
@@ -61,7 +72,7 @@ bool says_more(const Refusal& next, const Refusal& best) {
 
 class Planner::Impl {
  public:
-  explicit Impl(const PlantPtr& plant) : plant_(plant), search_(plant) {}
+  explicit Impl(const PlantPtr& plant) : plant_(plant), search_(plant), has_many_devices_(has_many_devices(*plant)) {}
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
@@ -71,24 +82,56 @@ class Planner::Impl {
     std::vector<GrantPtr> earlier{options.replaces, options.mends};
     std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));
     std::vector<CameraPace> paces = paces_to_keep(*plant_, spec, earlier);
+    // A chain that has a place, or has lost one, goes where it can.
+    is_newcomer_ =
+        std::ranges::count(earlier, nullptr) == std::ssize(earlier) && !options.is_out && options.may_lack.empty();
+    search_.segments().set_needs_headroom(is_newcomer_ && has_many_devices_);
     if (!paces.empty() && !options.twin && options.protects.empty()) {
       PlanOptions quick = options;
       quick.explain = false;
       if (Plan plan = plan_at_paces(spec, quick, paces); std::holds_alternative<Grants>(plan)) return plan;
     }
     for (CameraPace& pace : paces) pace.may_rise = true;
-    return plan_at_paces(spec, options, std::move(paces));
+    Plan plan = plan_at_paces(spec, options, std::move(paces));
+    if (auto* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && options.explain)
+      blame_headroom(spec, *refusal);
+    search_.segments().set_needs_headroom(false);
+    return plan;
+  }
+
+  // The searches know nothing of why a segment takes so long, so they give up or blame the deadline.
+  void blame_headroom(const Spec& spec, Refusal& refusal) {
+    if (!search_.segments().needs_headroom() || refusal.shortage ||
+        (refusal.reason != Reason::search_gave_up && refusal.reason != Reason::impossible))
+      return;
+    search_.segments().set_needs_headroom(false);
+    if (!std::holds_alternative<Grants>(plan_at_paces(spec, {.explain = false}, {}))) return;
+    refusal.field = "deadline_us";
+    refusal.message = fmt::format(
+        "a deadline of {} us leaves no time for the queues on its way to grow, so it would close their ports to other "
+        "chains",
+        spec.deadline_us);
+    if (!plant_->layout().packets.has_small_class() && spec.bytes < full_frame(*plant_))
+      refusal.message += "; small messages need far less in a class of their own (small_dscp)";
+    if (refusal.best_deadline_us)
+      refusal.message += fmt::format("; the best deadline on offer is {} us", *refusal.best_deadline_us);
   }
 
   Plan plan_at_paces(const Spec& spec, const PlanOptions& options, std::vector<CameraPace> paces) {
-    search_.keep_paces(std::move(paces));
-    search_.ports().forget_causes();
+    search_.segments().keep_paces(std::move(paces));
+    search_.ports().forget_causes(spec);
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Refusal> best;
     HostChoices choices = twin ? HostChoices{{stretches_of(*plant_, *twin)}} : choices_of_hosts(spec, options.was_on);
+    if (std::optional<Grants> grants = try_on_hosts(spec, options, choices)) return std::move(*grants);
+    PlanOptions each = options;
     for (Stretches& stretches : choices.sets) {
+      // One reason is enough, unless it is one that only holds if it holds for all.
+      if (best && best->reason != Reason::impossible) each.explain = false;
+      if (!each.explain && is_newcomer_ && (best || !is_line(spec)) && search_.ports().obstacle_to(spec, stretches))
+        continue;
       use_hosts(spec, std::move(stretches));
-      Plan plan = plan_with_hosts(spec, options);
+      Plan plan = plan_with_hosts(spec, each);
       if (std::holds_alternative<Grants>(plan)) return plan;
       if (Refusal& refusal = std::get<Refusal>(plan); !best || says_more(refusal, *best)) best = std::move(refusal);
     }
@@ -98,6 +141,27 @@ class Planner::Impl {
                       best->message;
     }
     return std::move(best).value_or(Refusal{});
+  }
+
+  // A picture that is sent on from its camera's host takes its rate twice, and each time in half the time.
+  std::optional<Grants> try_on_hosts(const Spec& spec, const PlanOptions& options, const HostChoices& choices) {
+    if (!is_line(spec) || spec.stages.empty() || asks_for_protection(spec) || !is_whole(options) || options.replaces ||
+        !plant_->is_hosted(spec.source) || spec.bytes < full_frame(*plant_))
+      return std::nullopt;
+    PlanOptions quick = options;
+    quick.explain = false;
+    Spec pinned = spec;
+    std::vector<NodeIndex> tried;
+    for (const Stretches& stretches : choices.sets) {
+      const NodeIndex host = host_of(stretches, spec.source, true);
+      if (std::ranges::count(tried, host) > 0 || !analysis::may_run(*plant_, spec.stages.front(), host)) continue;
+      tried.push_back(host);
+      pinned.stages.front().on = {host};
+      use_hosts(pinned, stretches);
+      Plan plan = plan_with_hosts(pinned, quick);
+      if (auto* grants = std::get_if<Grants>(&plan)) return std::move(*grants);
+    }
+    return std::nullopt;
   }
 
   void use_hosts(const Spec& spec, Stretches stretches) {
@@ -141,11 +205,10 @@ class Planner::Impl {
   }
 
  private:
-  using Grants = std::vector<GrantPtr>;
-
   Impl& empty() {
     if (!empty_) empty_ = std::make_unique<Impl>(plant_);
     empty_->search_.stretches() = search_.stretches();
+    empty_->search_.segments().set_needs_headroom(search_.segments().needs_headroom());
     empty_->search_.set_risk_share(risk_share_);
     empty_->search_.effort().heed(search_.effort().heeded());
     return *empty_;
@@ -344,6 +407,8 @@ class Planner::Impl {
 
   PlantPtr plant_;
   GrantSearch search_;
+  bool has_many_devices_;
+  bool is_newcomer_ = false;     // the chain that is being planned
   std::unique_ptr<Impl> empty_;  // books nothing; made when it is first asked
   double risk_share_ = 1;
   bool offer_has_seat_ = false;  // in the last plan that confirmed an offer

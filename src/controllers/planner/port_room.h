@@ -5,10 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "model/queues.h"
+#include "model/levels.h"
 #include "planner/bookings.h"
 #include "planner/marks.h"
-#include "planner/queue_forecast.h"
 
 namespace hollowmere::planner {
 
@@ -20,32 +19,32 @@ class PortRoom {
 
   // What a route search knows of a segment that it has followed so far.
   struct Underway {
-    PortDraw draw;      // on the next port, but for that port's index
-    float sending = 0;  // the slots that the slowest link so far takes for the message
-    // The draw is a guess. No grant on this way has less than these.
-    std::int64_t least_rate = 0;
-    Micros least_lag_us = 0;
+    PortDraw draw;                // on the next port, but for that port's index
+    float sending = 0;            // the slots that the slowest link so far takes for the message
+    std::int64_t least_rate = 0;  // the draw's is a guess, but no grant on this way has less than this
   };
 
   // Both must outlive this.
-  PortRoom(const Topology& topology, const Bookings& bookings);
+  PortRoom(const Topology& topology, Bookings& bookings);
 
   // The spec must stay as it is until the next call.
   void open(const Spec& spec, SearchFilter filter);
 
   // The draw on its sender's own card, of the message that goes to the spec's stage `layer` or to its sink. It has no
   // rate yet. If the segment is to share a pacer that the chain has booked, the draw names that one and its message.
-  [[nodiscard]] PortDraw first_draw(NodeIndex sender, std::size_t layer) const;
+  [[nodiscard]] PortDraw first_draw(NodeIndex sender, std::size_t layer, std::int64_t wire_bytes) const;
+  // It allows the stays that the port could reach by itself.
   [[nodiscard]] Queues::Fill fill_with(const PortDraw& draw) const;
   [[nodiscard]] bool fits(ResourceIndex port, const Queues::Fill& fill) const {
-    return !queues_->limit_passed(port, fill);
+    return !levels_->queues().limit_passed(port, fill);
   }
-  // Whether a grant's segments, each of which has room by itself, also have room where they share a port or a switch.
-  [[nodiscard]] bool fits_together(const Grant& grant) const;
-  // Whether the link brings a frame no further from the edge nodes. That is the way that most bytes go.
-  [[nodiscard]] bool leads_to_edges(ResourceIndex link) const;
-  // The stay in the port that the draw's proof should allow for, if its deadline has the time.
-  [[nodiscard]] Micros wanted_queue_us(const PortDraw& draw, const Queues::Fill& fill) const;
+  // What keeps out a grant whose segments have room at each port by itself. Their ports' levels rise together, and
+  // raise those after them.
+  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant);
+  // The same for the stretches of a chain that has no grant yet, at rates below which no grant of the spec can go.
+  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Spec& spec, std::span<const Stretch> stretches);
+  // The level that the draw's port is likely to reach when the plant is full.
+  [[nodiscard]] Micros full_level_us(const PortDraw& draw) const;
 
   // Estimates for a route search. A segment begins on a link, and each of its links is priced and then passed.
   [[nodiscard]] Underway begin_on(ResourceIndex link, std::size_t layer, std::int64_t bytes) const;
@@ -56,31 +55,37 @@ class PortRoom {
   [[nodiscard]] Underway passed(Underway way, ResourceIndex link, std::int64_t bytes) const;
 
   // For refusals: why a port last had no room in this request, on the empty plant or beside what is booked.
-  void forget_causes() { causes_.clear(); }
-  void note_cause(ResourceIndex port, const Queues::Fill& fill) { causes_[{port, queues_ == &empty_}] = fill; }
-  [[nodiscard]] std::optional<std::string> cause_at(ResourceIndex port, bool empty) const;
+  void forget_causes(const Spec& request);
+  void note_cause(ResourceIndex port, const Queues::Fill& fill);
+  void note_cause(const Obstacle& obstacle);
+  std::optional<std::string> cause_at(ResourceIndex port, bool empty);
+  // The chain whose used-up allowance is the cause that was told, or else one that held the request up. kNoChain if
+  // there is none, or if the last request was for another chain.
+  [[nodiscard]] ChainKey in_the_way_of(const Spec& request) const;
 
  private:
   void find_shared_pacers(const Spec& spec, SearchFilter filter);
   // The booked draw that this one shares its pacer with, or an empty one.
   [[nodiscard]] PortDraw shared_with(const PortDraw& draw) const;
+  // Whether the link brings a frame no further from the edge nodes. That is the way that most bytes go.
+  [[nodiscard]] bool leads_to_edges(ResourceIndex link) const;
   [[nodiscard]] Queues::Fill rough_fill_with(const PortDraw& draw) const;
   [[nodiscard]] float shared_memory_price(const PortDraw& draw, float used) const;
   [[nodiscard]] float slots_on(ResourceIndex link, std::int64_t bytes) const;
 
   const Topology& topology_;
   const Plant& plant_;
-  const Bookings& bookings_;
-  const Queues empty_;
-  const QueueForecast forecast_;
-  std::vector<double> drain_us_;  // by switch: the time in which all its ports together send what its memory holds
-  const Queues* queues_ = &empty_;
+  Bookings& bookings_;
+  Levels empty_;
+  Levels* levels_ = &empty_;
   const Spec* spec_ = nullptr;
   bool is_branch_ = false;
-  bool sends_twice_ = false;  // the chain has a standby, or a fallback with a pacer of its own
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
-  absl::flat_hash_map<std::pair<ResourceIndex, bool>, Queues::Fill> causes_;
+  absl::flat_hash_map<std::pair<ResourceIndex, bool>, Obstacle> causes_;
+  ChainKey request_ = kNoChain;
+  ChainKey last_in_the_way_ = kNoChain;
+  std::optional<ChainKey> told_;
 };
 
 }  // namespace hollowmere::planner

@@ -5,20 +5,22 @@
 
 #include "base/codec.h"
 #include "model/passive.h"
+#include "model/protection.h"
 
 namespace hollowmere::planner {
 namespace {
 
-constexpr int kBisections = 8;
+constexpr int kBisections = 4;
 constexpr int kMostRounds = 6;
 // Shares of a deadline's slack: for the queues where the rates could use all of it, and for the segments as a whole
 // where a job is likely to wait for its lane.
-constexpr double kShareForQueues = 0.5;
+constexpr double kShareForQueues = 0.1;
 constexpr double kShareBesideWaits = 0.85;
-// Where time is short, a port's headroom is in proportion to its present queue and this much more. Ports that lead
-// away from the edge nodes mostly carry small results, and get less.
-constexpr Micros kIdlePortUs = 30;
-constexpr double kWayBackWeight = 0.3;
+// Of the time for sending a hosted camera's picture, the part that is left for sending it on to a standby or a
+// fallback.
+constexpr double kShareForATwin = 0.3;
+// A segment gets at most so many times its headroom.
+constexpr double kMostGenerosity = 2;
 // To reach a tidy gap, or a reserve that is there already, a chain may cut its time for sending to this share.
 constexpr double kMostHaste = 0.7;
 
@@ -34,7 +36,7 @@ void SegmentFitter::open(const Spec& spec, Route& route, SearchFilter filter) {
   spec_ = &spec;
   route_ = &route;
   period_ = spec.period_us / plant_.timing().slot_us;
-  queues_us_.resize(route.size());
+  leaves_slack_for_a_twin_ = filter.twin == nullptr && asks_for_protection(spec) && plant_.is_hosted(spec.source);
   room_.open(spec, filter);
   for (std::size_t index = 0, layer = 0; index < route.size(); ++index) {
     Leg& leg = route[index];
@@ -56,8 +58,10 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
   const NodeIndex sender = plant_.from(route[first].resource);
   const std::int64_t payload = layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
   const std::int64_t bytes = paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached);
-  Draft draft{first, last + 1, PacedMessage(bytes, full_frame(plant_)), room_.first_draw(sender, layer)};
-  draft.draw.frame_bytes = draft.message.largest_frame();
+  Draft draft{first, last + 1, PacedMessage(bytes, full_frame(plant_)), room_.first_draw(sender, layer, bytes)};
+  for (const NodeIndex end : {sender, plant_.to(route[last].resource)}) {
+    if (plant_.is_hosted(end)) draft.draw.queue_class = class_of(plant_.nodes()[end]);
+  }
   if (plant_.is_hosted(plant_.to(route[last].resource))) draft.draw.keep_alives = 0;
   draft.spare = topology_.transits()[topology_.transit_after(route[first].resource)].guard(allowed_risk(*spec_));
   draft.least_sending = draft.spare == 0 ? 1 : 0;
@@ -86,35 +90,48 @@ std::int64_t SegmentFitter::least_rate(const Draft& draft, Slots sending) const 
   return draft.message.least_rate(sending, period_ - std::max(draft.spare, draft.least_sending));
 }
 
-// With a generosity of 0, each allowance is just what the port needs now, so it has room for nobody else. With 1, it is
-// all that the port is thought to need later.
-void SegmentFitter::allow_for_queues(Draft& draft, double generosity) {
+// Finds the levels that the segment meets at its present rate.
+void SegmentFitter::measure(Draft& draft) {
   PortDraw draw = draft.draw;
   draft.blocked.reset();
-  for (std::size_t leg = draft.first; leg < draft.end; ++leg) {
+  draft.needed_us = draft.headroom_us = 0;
+  for (std::size_t leg = draft.first; leg < draft.end && !draft.blocked; ++leg) {
     draw.port = (*route_)[leg].resource;
     const Queues::Fill fill = room_.fill_with(draw);
-    if (!draft.blocked && !room_.fits(draw.port, fill)) draft.blocked = {leg, draw.rate, fill};
-    const Micros needed_us = draft.blocked ? 0 : fill.stay_us;
-    const Micros more_us = std::max<Micros>(room_.wanted_queue_us(draw, fill) - needed_us, 0);
-    const double own = generosity * (leg < draft.squeezed_end ? draft.squeezed_share : 1);
-    const double headroom_us = (room_.leads_to_edges(draw.port) ? 1 : kWayBackWeight) *
-                               static_cast<double>(needed_us + kIdlePortUs) * own / std::max(1 - own, 1e-6);
-    queues_us_[leg] = needed_us + std::min(more_us, static_cast<Micros>(headroom_us));
-    draw.lag_us += queues_us_[leg] + longest_crossing_us(plant_, draw.port);
+    const Micros level_us = level_for(fill.stay_us[draw.queue_class]);
+    const Micros full_us = std::max(room_.full_level_us(draw), level_us + level_us / 4);
+    if (!room_.fits(draw.port, fill)) {
+      draft.blocked = {leg, draw.rate, fill};
+    } else {
+      draft.needed_us += level_us;
+      draft.headroom_us += full_us - level_us;
+    }
+    draw.lag_us += level_us - own_wait_us(plant_, draw.port, draw.rate) + longest_crossing_us(plant_, draw.port);
     draw.input = draw.port;
   }
-  draft.travel = ceil_div(draw.lag_us - draft.draw.lag_us + plant_.timing().clock_error_us, plant_.timing().slot_us);
+  effort_.spend(static_cast<std::int64_t>(60 * (draft.end - draft.first)));
+}
+
+// With a generosity of 0, the allowance is just what the ports need now, in whole slots. With 1, it has all the
+// headroom.
+void SegmentFitter::allow(Draft& draft, double generosity) const {
+  const Micros slot_us = plant_.timing().slot_us;
+  Micros fixed_us = plant_.timing().clock_error_us;
+  for (std::size_t leg = draft.first; leg < draft.end; ++leg)
+    fixed_us += longest_crossing_us(plant_, (*route_)[leg].resource);
+  const auto more_us =
+      static_cast<Micros>(std::max(generosity, needs_headroom_ ? 1.0 : 0.0) * static_cast<double>(draft.headroom_us));
+  draft.travel = ceil_div(fixed_us + std::min(draft.needed_us + more_us, kMaxQueueUs), slot_us);
+  draft.allowance_us = std::min(draft.travel * slot_us - fixed_us, kMaxQueueUs);
   // After a last segment of one link, the ladder's wait for the stall takes in the odd end of the deadline.
   if (draft.first + 1 == route_->size() && odd_us(plant_, *spec_) > 0) ++draft.travel;
-  effort_.spend(static_cast<std::int64_t>(60 * (draft.end - draft.first)));
 }
 
 // Leaves the draft blocked if even the lowest rate has no room.
 void SegmentFitter::find_fastest(Draft& draft) {
   const auto has_room_at = [&](std::int64_t rate) {
     draft.draw.rate = rate;
-    allow_for_queues(draft, 0);
+    measure(draft);
     if (draft.blocked) draft.slowed = draft.blocked;
     return !draft.blocked;
   };
@@ -135,7 +152,8 @@ Slots SegmentFitter::hurry(Drafts drafts) {
   Slots time = 0;
   for (Draft& draft : drafts) {
     draft.draw.rate = draft.fastest;
-    allow_for_queues(draft, 0);
+    measure(draft);
+    allow(draft, 0);
     time += draft.sending() + draft.travel;
   }
   return time;
@@ -164,8 +182,9 @@ bool SegmentFitter::try_within(Drafts drafts, Slots time, double generosity) {
     const Slots guessed = std::exchange(travel, 0);
     Slots sending = 0;
     for (Draft& draft : drafts) {
-      allow_for_queues(draft, generosity);
+      measure(draft);
       if (draft.blocked) return false;
+      allow(draft, generosity);
       travel += draft.travel;
       sending += draft.sending();
     }
@@ -177,14 +196,6 @@ bool SegmentFitter::try_within(Drafts drafts, Slots time, double generosity) {
 
 // The queues get all the time that the lowest rates leave, and at least a fixed share of the slack.
 double SegmentFitter::generosity_within(Drafts drafts, Slots time) {
-  const auto travel_with = [&](double generosity) {
-    Slots travel = 0;
-    for (Draft& draft : drafts) {
-      allow_for_queues(draft, generosity);
-      travel += draft.travel;
-    }
-    return travel;
-  };
   const auto sending_within = [&](Slots most) {
     share_sending_time(drafts, most);
     Slots sending = 0;
@@ -193,36 +204,31 @@ double SegmentFitter::generosity_within(Drafts drafts, Slots time) {
   };
   const Slots shortest = sending_within(0);
   const Slots longest = sending_within(kForever);
-  const Slots least = travel_with(0);
-  const Slots allowed = std::max(
-      time - longest, least + static_cast<Slots>(kShareForQueues * static_cast<double>(time - least - shortest)));
-  if (travel_with(1) <= allowed) return 1;
+  Slots least = 0;
+  Micros headroom_us = 1;
+  for (Draft& draft : drafts) {
+    measure(draft);
+    allow(draft, 0);
+    least += draft.travel;
+    headroom_us += draft.headroom_us;
+  }
+  const double more = std::max(static_cast<double>(time - least - longest),
+                               kShareForQueues * static_cast<double>(time - least - shortest));
+  return std::clamp(more * plant_.timing().slot_us / static_cast<double>(headroom_us), 1.0, kMostGenerosity);
+}
+
+// An allowance that runs out closes its ports to later chains, and all ports before them. So less than the whole
+// headroom is a last resort.
+bool SegmentFitter::fit_within(Drafts drafts, Slots time, bool is_last_resort) {
+  if (try_within(drafts, time, generosity_within(drafts, time)) || try_within(drafts, time, 1)) return true;
+  if (needs_headroom_ || !is_last_resort || !try_within(drafts, time, 0)) return false;
   double enough = 0;
   double too_much = 1;
   for (int step = 0; step < kBisections; ++step) {
     const double generosity = (enough + too_much) / 2;
-    (travel_with(generosity) <= allowed ? enough : too_much) = generosity;
+    (try_within(drafts, time, generosity) ? enough : too_much) = generosity;
   }
-  return enough;
-}
-
-// Shorter allowances make smaller bursts further on, so a chain that `squeezes` may fit where it otherwise would not.
-// That closes ports to later chains, so it spares those from the full one on, unless it is time that is short.
-bool SegmentFitter::fit_within(Drafts drafts, Slots time, bool squeezes) {
-  for (Draft& draft : drafts) draft.squeezed_end = 0;
-  const double generosity = generosity_within(drafts, time);
-  if (try_within(drafts, time, generosity)) return true;
-  if (!squeezes) return false;
-  for (const double share : {0.7, 0.4, 0.15, 0.0}) {
-    const bool is_late = std::ranges::none_of(drafts, [](const Draft& draft) { return draft.blocked.has_value(); });
-    for (Draft& draft : drafts) {
-      const std::size_t end = is_late ? draft.end : draft.blocked ? draft.blocked->leg : 0;
-      draft.squeezed_end = std::max(draft.squeezed_end, end);
-      draft.squeezed_share = share;
-    }
-    if (try_within(drafts, time, generosity)) return true;
-  }
-  return try_within(drafts, time, 0);
+  return try_within(drafts, time, enough);
 }
 
 void SegmentFitter::set_services() {
@@ -276,6 +282,7 @@ std::optional<Grant> SegmentFitter::place(const Ladder& ladder, bool anywhere) {
   // What the segments leave of the slack is for the waits of jobs and of links with slots.
   const bool may_wait = spec_->release_us || spec_->stages.size() > 1;
   Slots time = least + (may_wait ? static_cast<Slots>(kShareBesideWaits * static_cast<double>(slack)) : slack);
+  if (leaves_slack_for_a_twin_) time = std::max(least, time - time_for_a_twin(time - least));
   Slots unhurried = 0;
   for (int round = 0;; ++round) {
     const bool fits = slack >= 0 && fit_within(drafts_, time, anywhere);
@@ -299,6 +306,22 @@ std::optional<Grant> SegmentFitter::place(const Ladder& ladder, bool anywhere) {
   }
 }
 
+// A standby or a fallback repeats a hosted camera's stretch, and must then send the picture on from the host. Unless
+// this grant does that too, it leaves time for it: for the host's stall, for queues like the stretch's, and for
+// sending.
+Slots SegmentFitter::time_for_a_twin(Slots slack) {
+  const bool leaves_its_host = drafts_.front().end < route_->size() && (*route_)[drafts_.front().end].is_link();
+  if (leaves_its_host) return 0;
+  Draft stretch = drafts_.front();
+  allow(stretch, 1);
+  const NodeIndex host = plant_.to((*route_)[stretch.end - 1].resource);
+  const Slots fixed =
+      stretch.travel + topology_.transits()[topology_.transit_after(node_resource(host))].guard(allowed_risk(*spec_));
+  if (stretch.message.slots_to_send(1) == 0) return fixed;  // it is a single frame
+  return fixed + static_cast<Slots>(kShareForATwin *
+                                    static_cast<double>(std::max<Slots>(slack + stretch.sending() - fixed, 0)));
+}
+
 // A message that would wait for the hop after its segment may as well be on its way for longer.
 void SegmentFitter::use_waits(const Grant& grant, const Ladder& ladder) {
   for (Draft& draft : drafts_) {
@@ -309,8 +332,8 @@ void SegmentFitter::use_waits(const Grant& grant, const Ladder& ladder) {
     Slots time = start_of(draft.end) - start_of(draft.first);
     for (std::size_t leg = draft.first; leg < draft.end; ++leg) time -= ladder.rungs[leg + 1].lead;
     if (time <= draft.sending() + draft.travel) continue;
-    const std::pair before(draft, queues_us_);
-    if (!fit_within({&draft, 1}, time, false)) std::tie(draft, queues_us_) = before;
+    const Draft before = draft;
+    if (!fit_within({&draft, 1}, time, false)) draft = before;
   }
 }
 
@@ -333,8 +356,9 @@ void SegmentFitter::write_hops(Grant& grant) const {
                          .runs = {run},
                          .pacing = leg == draft.first ? Pacing::first : Pacing::onward,
                          .frame_bytes = static_cast<std::uint16_t>(draft.draw.frame_bytes),
-                         .queue_us = static_cast<std::uint16_t>(queues_us_[leg]),
-                         .pacer = draft.draw.pacer};
+                         .queue_us = static_cast<std::uint16_t>(leg == draft.first ? draft.allowance_us : 0),
+                         .pacer = draft.draw.pacer,
+                         .queue_class = draft.draw.queue_class};
     }
     if (draft.draw.message == Message::none && !plant_.is_hosted(draft.draw.sender))
       give_own_pacer(grant, segment_at(grant.hops, draft.first), spec_->id);

@@ -10,7 +10,7 @@
 
 namespace hollowmere::planner {
 
-// Gives the segments of a route their rates and their allowances for each queue. A segment holds no slots, so to the
+// Gives the segments of a route their rates and their allowances. A segment holds no slots, so to the
 // placer it is only a time that passes: the `service` of its first leg. The deadline's slack goes into that time, since
 // a lower rate takes less room, and a longer allowance lets more chains into a port later.
 class SegmentFitter {
@@ -18,7 +18,11 @@ class SegmentFitter {
   // All must outlive this.
   SegmentFitter(const Topology& topology, PortRoom& room, Placer& placer, Effort& effort);
 
+  // They hold until the next call.
   void keep_paces(std::vector<CameraPace> paces) { paces_ = std::move(paces); }
+  // Whether a segment that cannot afford its headroom is turned down. It holds until the next call.
+  void set_needs_headroom(bool needs) { needs_headroom_ = needs; }
+  [[nodiscard]] bool needs_headroom() const { return needs_headroom_; }
   // Marks the paced legs, and gives them their least time. The spec and the route must stay until the next call.
   void open(const Spec& spec, Route& route, SearchFilter filter);
   // As Placer::place, which is all that it does for a route without segments. The placer must be open for the route.
@@ -42,10 +46,11 @@ class SegmentFitter {
     Slots least_sending = 0;   // so that its run is not empty
     Slots spare = 0;           // in its run, for the sender's stall
     std::int64_t fastest = 0;  // the highest rate that has room and gains time
+    // These three are for its present rate.
+    Micros needed_us = 0;    // the sum of its ports' levels
+    Micros headroom_us = 0;  // by which that is likely to grow until the plant is full
+    Micros allowance_us = 0;
     Slots travel = 0;
-    // The legs before this one get only a share of the generosity.
-    std::size_t squeezed_end = 0;
-    double squeezed_share = 1;
     std::optional<Block> blocked;  // at its present rate
     std::optional<Block> slowed;   // at just above the fastest
 
@@ -56,13 +61,15 @@ class SegmentFitter {
   void add_draft(std::size_t first, std::size_t layer, SearchFilter filter);
   [[nodiscard]] std::int64_t rate_for(const Draft& draft, Slots sending) const;
   [[nodiscard]] std::int64_t least_rate(const Draft& draft, Slots sending) const;
-  void allow_for_queues(Draft& draft, double generosity);
+  void measure(Draft& draft);
+  void allow(Draft& draft, double generosity) const;
   void find_fastest(Draft& draft);
   Slots hurry(Drafts drafts);
   void share_sending_time(Drafts drafts, Slots time) const;
   bool try_within(Drafts drafts, Slots time, double generosity);
   double generosity_within(Drafts drafts, Slots time);
-  bool fit_within(Drafts drafts, Slots time, bool squeezes);
+  bool fit_within(Drafts drafts, Slots time, bool is_last_resort);
+  Slots time_for_a_twin(Slots slack);
   void set_services();
   Placer::Miss miss_at(const Block& block);
   std::nullopt_t note_miss();
@@ -77,12 +84,13 @@ class SegmentFitter {
   Effort& effort_;
 
   std::vector<CameraPace> paces_;
+  bool needs_headroom_ = false;
   const Spec* spec_ = nullptr;
   Route* route_ = nullptr;
   Slots period_ = 0;
   std::vector<Draft> drafts_;
   std::optional<Segment> repeated_;  // a twin's stretch, with which the route begins since a camera sends once
-  std::vector<Micros> queues_us_;    // by leg
+  bool leaves_slack_for_a_twin_ = false;
   std::optional<Placer::Miss> miss_;
 };
 

@@ -130,18 +130,26 @@ struct Pairing {
   SearchResult second;
 };
 
+bool holds_a_host(const Plant& plant, const Grant& grant, PartIndex zone) {
+  return std::ranges::any_of(stretches_of(plant, grant),
+                             [&](const Stretch& one) { return plant.goes_with(one.host, zone); });
+}
+
 // What a standby keeps off if it can, the most first: the twin's zones as a whole, or else only the edge nodes of those
 // in which the twin computes. A zone that holds an end or a shared part cannot be avoided as a whole.
+// Nothing is gained by leaving one that holds a device's host, since both grants fail with that.
 std::vector<Parts> zones_to_leave(const Plant& plant, const Spec& spec, const Grant& twin, const Parts& shared) {
   Parts computing;
   for (const WalkedHop& job : jobs_of(twin)) computing.push_back(plant.zone_part_of(index_of_resource(job.resource)));
+  std::erase_if(computing, [&](PartIndex zone) { return holds_a_host(plant, twin, zone); });
   sort_and_drop_repeats(computing);
   const Parts edges = only(with_zones_as_nodes(plant, computing), std::bind_front(is_edge, std::cref(plant)));
   Parts whole = only(zones_on(plant, twin), [&](PartIndex zone) {
     const auto lies_there = [&](PartIndex part) {
       return !is_link_part(part) && plant.goes_with(index_of_part(part), zone);
     };
-    return !holds_an_end(plant, spec, zone) && std::ranges::none_of(shared, lies_there);
+    return !holds_an_end(plant, spec, zone) && !holds_a_host(plant, twin, zone) &&
+           std::ranges::none_of(shared, lies_there);
   });
   std::vector<Parts> choices;
   if (!whole.empty()) {
@@ -159,7 +167,8 @@ Pairing find_second(GrantSearch& search, const Spec& spec, const Grant& twin, co
   pairing.apart = only(parts_of(search.plant(), twin.hops), [&](PartIndex part) { return !contains(shared, part); });
   const Marking banned(search.marks(), pairing.apart, kBanned);
   if (const auto edge = std::ranges::find_if(pairing.apart, std::bind_front(is_edge, std::cref(search.plant())));
-      edge != pairing.apart.end())
+      edge != pairing.apart.end() &&
+      !holds_a_host(search.plant(), twin, search.plant().zone_part_of(index_of_part(*edge))))
     filter.away_from_zone = search.plant().zone_of(index_of_part(*edge));
   const Mending alike{.twin = &twin};
   filter.mending = &alike;

@@ -197,16 +197,20 @@ class Round::Solve {
     }
     if (loser.repairs.empty()) return true;
     const Task* winner = nullptr;
-    for (Task* task : desperate_) {
-      if (task->result != Result::placed) continue;
-      const auto is_in_the_way = [&](GrantId repair) {
-        return std::ranges::any_of(task->grants, [&](const GrantPtr& grant) {
-          return are_rivals(*tables_.plant, *grant, *hit.grant(repair));
-        });
-      };
-      if (std::ranges::none_of(loser.repairs, is_in_the_way)) continue;
-      task->preempts.push_back(loser);
-      if (winner == nullptr) winner = task;
+    for (const bool is_distant : {false, true}) {
+      const bool has_winner = winner != nullptr;
+      for (Task* task : desperate_) {
+        if (has_winner || task->result != Result::placed) continue;
+        const auto is_in_the_way = [&](GrantId repair) {
+          return std::ranges::any_of(task->grants, [&](const GrantPtr& grant) {
+            return is_distant ? may_be_distant_rivals(*grant, *hit.grant(repair))
+                              : are_rivals(*tables_.plant, *grant, *hit.grant(repair));
+          });
+        };
+        if (std::ranges::none_of(loser.repairs, is_in_the_way)) continue;
+        task->preempts.push_back(loser);
+        if (winner == nullptr) winner = task;
+      }
     }
     first_loser_ = std::min(first_loser_.value_or(hit.turn()), hit.turn());
     give_way(hit, loser.repairs, (winner != nullptr ? winner : desperate_.front())->need.spec());

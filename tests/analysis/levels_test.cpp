@@ -1,0 +1,209 @@
+#include "model/levels.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <map>
+#include <random>
+
+#include "model/occupancy.h"
+
+namespace hollowmere {
+namespace {
+
+constexpr std::uint32_t kSwitches = 6;
+constexpr std::int32_t kLinkRate = 12'500;  // 1 Gbit/s, in bytes a slot
+
+// A ring of passive switches, each with a server. Switch n is node n, its trunk to the next one is link n, and its
+// server's node and link are kSwitches further.
+class PortLevels : public testing::Test {
+ protected:
+  static PlantPtr ring(std::int64_t port_bytes = 10'000'000) {
+    Layout layout{.timing = {.cycle_us = 1'000, .slot_us = 100, .hyperperiod_us = 1'000}};
+    layout.packets = {.small_dscp = 48, .small_pcp = 6};
+    for (std::uint32_t at = 0; at < kSwitches; ++at) {
+      layout.nodes.push_back({.id = fmt::format("sw{}", at),
+                              .kind = NodeKind::network_switch,
+                              .passive = true,
+                              .buffer_bytes = 100'000'000,
+                              .port_buffer_bytes = port_bytes});
+      layout.links.push_back({fmt::format("trunk{}", at), at, (at + 1) % kSwitches, 1'000, 1, kLinkRate});
+    }
+    for (std::uint32_t at = 0; at < kSwitches; ++at) {
+      layout.nodes.push_back({.id = fmt::format("server{}", at), .kind = NodeKind::edge, .lanes = 1});
+      layout.links.push_back({fmt::format("cable{}", at), kSwitches + at, at, 1'000, 1, kLinkRate});
+    }
+    return std::make_shared<const Plant>(layout);
+  }
+
+  static ResourceIndex trunk(std::uint32_t from) { return link_resource(from % kSwitches, false); }
+
+  // From one server to another, across so many trunks.
+  GrantPtr segment(std::uint32_t from, std::uint32_t trunks, std::int32_t rate,
+                   std::uint16_t allowance_us = kMaxQueueUs, QueueClass queue = QueueClass::large) {
+    Grant grant{.period_us = 1'000, .chain = ++chains};
+    const auto add = [&](ResourceIndex port) {
+      grant.hops.push_back({.resource = port,
+                            .runs = {{0, 1, rate}},
+                            .pacing = grant.hops.empty() ? Pacing::first : Pacing::onward,
+                            .frame_bytes = static_cast<std::uint16_t>(queue == QueueClass::small ? 100 : 1'542),
+                            .queue_us = grant.hops.empty() ? allowance_us : std::uint16_t{0},
+                            .queue_class = queue});
+    };
+    add(link_resource(kSwitches + from, false));
+    for (std::uint32_t step = 0; step < trunks; ++step) add(trunk(from + step));
+    add(link_resource(kSwitches + (from + trunks) % kSwitches, true));
+    return std::make_shared<const Grant>(std::move(grant));
+  }
+
+  GrantPtr any_segment(std::mt19937& dice, std::uint16_t allowance_us = kMaxQueueUs) {
+    const std::uint32_t from = dice() % kSwitches;
+    const std::uint32_t trunks = 1 + dice() % (kSwitches - 1);
+    const auto rate = static_cast<std::int32_t>(100 + dice() % 900);
+    return dice() % 4 == 0 ? segment(from, trunks, rate / 50, allowance_us, QueueClass::small)
+                           : segment(from, trunks, rate, allowance_us);
+  }
+
+  static std::uint16_t stay_of(const Occupancy& booked, const Grant& grant) {
+    Micros us = 0;
+    for (const Hop& hop : grant.hops) us += booked.levels().level(hop.resource, hop.queue_class);
+    return static_cast<std::uint16_t>(us);
+  }
+
+  static GrantPtr allowing(Grant grant, std::uint16_t allowance_us) {
+    grant.hops.front().queue_us = allowance_us;
+    return std::make_shared<const Grant>(std::move(grant));
+  }
+
+  [[nodiscard]] std::vector<Micros> levels_of(const Occupancy& booked) const {
+    std::vector<Micros> all;
+    for (ResourceIndex port = 0; port < plant->resource_bound(); ++port) {
+      for (const QueueClass queue : kQueueClasses) all.push_back(booked.levels().level(port, queue));
+    }
+    return all;
+  }
+
+  [[nodiscard]] Occupancy with(const std::vector<GrantPtr>& grants) const {
+    Occupancy booked(plant);
+    for (const GrantPtr& grant : grants) booked.book(grant);
+    return booked;
+  }
+
+  PlantPtr plant = ring();
+  ChainKey chains = 0;
+};
+
+TEST_F(PortLevels, AreRoundedUpByAtMostASixteenth) {
+  for (Micros us = 0; us <= kMaxQueueUs; ++us) {
+    ASSERT_GE(level_for(us), us);
+    ASSERT_LE(level_for(us), us + us / 16);
+    ASSERT_EQ(level_for(level_for(us)), level_for(us));
+  }
+}
+
+TEST_F(PortLevels, DoNotDependOnTheOrderOfTheBookings) {
+  std::mt19937 dice(1);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<GrantPtr> grants(20);
+    std::ranges::generate(grants, [&] { return any_segment(dice); });
+    const std::vector<Micros> levels = levels_of(with(grants));
+    std::ranges::shuffle(grants, dice);
+    ASSERT_EQ(levels_of(with(grants)), levels);
+  }
+}
+
+// A replica that has seen other chains come and go must take what one that has loaded a snapshot takes.
+TEST_F(PortLevels, GiveTheSameVerdictWhateverWasBookedBefore) {
+  int left_higher = 0;
+  for (std::int32_t rate = 1'500; rate < 2'800; rate += 10) {
+    std::vector<GrantPtr> grants;
+    for (std::uint32_t from = 0; from < 2 * kSwitches; ++from)
+      grants.push_back(segment(from % kSwitches, 4, from < kSwitches ? rate : 200));
+    Occupancy used = with(grants);
+    for (; grants.size() > kSwitches; grants.pop_back()) used.release(*grants.back());
+    const GrantPtr last = grants.emplace_back(segment(0, 4, 1));
+    used.book(last);
+    const Occupancy fresh = with(grants);
+    const GrantPtr too_tight = allowing(*last, stay_of(fresh, *last) - 1);
+    left_higher += stay_of(used, *last) > stay_of(fresh, *last) ? 1 : 0;
+    used.release(*last);
+    const GrantPtr exact = allowing(*last, stay_of(fresh, *last));
+    ASSERT_TRUE(used.book(exact));
+    used.release(*exact);
+    ASSERT_FALSE(used.book(too_tight));
+  }
+  EXPECT_GT(left_higher, 0);
+}
+
+TEST_F(PortLevels, ATrialAgreesWithBookingAndChangesNothing) {
+  std::mt19937 dice(3);
+  plant = ring(60'000);
+  std::map<bool, int> verdicts;
+  for (int round = 0; round < 30; ++round) {
+    std::vector<GrantPtr> grants;
+    for (int step = 0; step < 40; ++step) {
+      Occupancy booked = with(grants);
+      const GrantPtr grant = any_segment(dice, 300 + dice() % 2'000);
+      const std::vector<Micros> before = levels_of(booked);
+      const bool seems_to_fit = !booked.levels().obstacle_to(grant->chain, flows_of(*plant, std::array{grant.get()}));
+      ASSERT_EQ(levels_of(booked), before);
+      ASSERT_EQ(booked.book(grant), seems_to_fit);
+      ++verdicts[seems_to_fit];
+      if (seems_to_fit) grants.push_back(grant);
+    }
+  }
+  EXPECT_GT(std::min(verdicts[true], verdicts[false]), 100);
+}
+
+TEST_F(PortLevels, KeepOutAGrantThatWouldDelayASegmentWhichItNeverMeets) {
+  const GrantPtr between = segment(0, 3, 4'000);
+  const GrantPtr far = segment(2, 1, 4'000);
+  const GrantPtr tight = allowing(*far, stay_of(with({between, far}), *far));
+  Occupancy booked = with({between, tight});
+  const GrantPtr near = segment(kSwitches - 1, 2, 6'000);
+  const std::optional<Obstacle> obstacle =
+      booked.levels().obstacle_to(near->chain, flows_of(*plant, std::array{near.get()}));
+  EXPECT_EQ(obstacle.value_or(Obstacle{}).chain, tight->chain);
+  EXPECT_EQ(obstacle.value_or(Obstacle{}).cause, trunk(0));
+  EXPECT_FALSE(booked.book(near));
+  EXPECT_THAT(booked.overbooking_of(*near).value_or(""), testing::HasSubstr("from server2 to server3"));
+  booked.release(*near);
+  EXPECT_FALSE(booked.is_overbooked(trunk(0)));
+}
+
+TEST_F(PortLevels, AnOverdrawnSegmentClosesOnlyThePortsThatBearOnIt) {
+  Occupancy booked(plant);
+  ASSERT_FALSE(booked.book(segment(0, 1, 4'000, 1)));
+  EXPECT_TRUE(booked.book(segment(3, 1, 4'000)));
+}
+
+TEST_F(PortLevels, ASmallMessageWaitsForOneLargeFrameAtMost) {
+  const GrantPtr loop = segment(1, 1, 10, kMaxQueueUs, QueueClass::small);
+  const std::vector<GrantPtr> pictures{segment(0, 2, 5'000), segment(1, 1, 5'000)};
+  const Occupancy beside = with({pictures[0], pictures[1], loop});
+  EXPECT_EQ(stay_of(beside, *loop), stay_of(with({loop}), *loop));
+  EXPECT_GT(beside.levels().queues().stay_us(trunk(1), QueueClass::large),
+            with(pictures).levels().queues().stay_us(trunk(1), QueueClass::large));
+}
+
+TEST_F(PortLevels, BurstsThatStayTogetherDoNotGrowFromPortToPort) {
+  std::vector<GrantPtr> grants;
+  for (std::uint32_t from = 0; from < 4; ++from) grants.push_back(segment(from, 5 - from, 2'500));
+  const Micros together_us = with(grants).levels().level(trunk(3), QueueClass::large);
+  // One that leaves on the way can hold the others up, and then let them go at once.
+  grants.push_back(segment(2, 1, 1));
+  EXPECT_GT(with(grants).levels().level(trunk(3), QueueClass::large), together_us + together_us / 8);
+}
+
+TEST_F(PortLevels, AListHoldsEachPortToItsOwnTime) {
+  Grant listed = *segment(1, 1, 2'000);
+  for (Hop& hop : listed.hops) hop.queue_us = hop.resource == trunk(1) ? 100 : 10'000;
+  Occupancy booked(plant);
+  ASSERT_TRUE(booked.book(std::make_shared<const Grant>(listed)));
+  const GrantPtr other = segment(0, 2, 9'000);
+  EXPECT_FALSE(booked.book(other));
+  EXPECT_THAT(booked.overbooking_of(*other).value_or(""), testing::HasSubstr("allows for only 100"));
+}
+
+}  // namespace
+}  // namespace hollowmere
