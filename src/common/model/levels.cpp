@@ -155,8 +155,8 @@ void Levels::feed_next(ResourceIndex port, QueueClass queue) {
 
 // Gives the ports that have changed. Those that feed each other whole form no loop, since every path has an end.
 std::vector<ResourceIndex> Levels::refresh_dirty() {
-  for (std::size_t next = 0; next < dirty_.size(); ++next) {
-    const ResourceIndex port = dirty_[next];
+  for (std::size_t next = 0; next < dirty_.size();) {  // the list grows meanwhile
+    const ResourceIndex port = dirty_[next++];
     ports_[port].is_dirty = false;
     queues_.refresh(port);
     for (const QueueClass queue : kQueueClasses) feed_next(port, queue);

@@ -247,8 +247,9 @@ void Queues::shift(const PortDraw& before, const PortDraw& after) {
     Queue& queue = ports_[draw->port][draw->queue_class];
     add_to(open_input(queue, *draw), *draw, sign);
     queue.keep_alives += std::int64_t{sign} * draw->keep_alives;
-    if (draw->queue_us < kMaxQueueUs && (queue.allowances[draw->queue_us] += sign) == 0)
-      queue.allowances.erase(draw->queue_us);
+    if (draw->queue_us == kMaxQueueUs) continue;
+    queue.allowances[draw->queue_us] += sign;
+    if (queue.allowances[draw->queue_us] == 0) queue.allowances.erase(draw->queue_us);
   }
 }
 
