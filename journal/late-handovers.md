@@ -25,10 +25,11 @@ Nothing here weakens the pact: a handover that is put off is one more list of st
 A new host calls its first frame lost only when the former one would have had it.
 
 **What is left.** The hosts' own words must still pass within a result's spare time, and within a period. A former host that has neither a controller nor the camera does not put a handover off.
-A new spec through another host has only the part of this that needs no held grant. That was not tried with late news.
+A new spec through another host still loses results if its source hears late, and the PLC is told so (`LateChange.N1260*` is expected to fail). With the script's delays that was so in 58 of 126 changes.
+There the former host cannot tell a late frame from one of a camera that has been replaced, and the next host cannot tell whether the camera's former one will stop. The ledger knows both, and would have to say so in the stint.
 
 **Results.** `LateDrain.*` has 126 drains: periods of 20, 100 and 500 ms, with and without the camera, and seven sets of agents that are 0.15, 0.56 or 1.4 s late. None loses or miscounts a cycle.
-With real processes, 100 chains at 2 Hz and two cores of a busy machine, 0.6.0 lost 1 to 50 results in 4 of 8 drains. Now 8 of 8 lose none.
+With real processes, 100 chains at 2 Hz and two cores of a busy machine, 0.6.0 lost 1 to 50 results in 6 of 16 drains, and the new code none in 16. They took turns in sets of eight.
 
 **What I got wrong.**
 

@@ -1,6 +1,7 @@
 // N2302: a drain passes devices to another host and loses nothing, however late each agent hears of the instant.
 
 #include "simulation/two_hosts.h"
+#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -47,6 +48,20 @@ TEST_P(LateDrain, N2302LosesNothing) {
       drain(late, delay_ms * kMillisecond);
     }
   }
+}
+
+// The PLC's former host cannot tell these frames from those of a camera that has been replaced.
+TEST(LateChange, N1260ANewSpecThroughAnotherHostLosesNothing) {
+  TwoHosts plant(false, 100'000);
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.start();
+  plant.agents.host_of(edge_of(2)).news_delay_us = 560 * kMillisecond;
+  plant.set_mode(plant.former, Mode::cordoned);
+  plant.spec.stages[0].out_bytes += 1'000;
+  ASSERT_FALSE(plant.put(plant.spec).refusal);
+  expected_failure("N1260", plant.hears("c", 3 * kSecond) == Script::Words{"m"});
+  EXPECT_NE(plant.heard().back().agent, plant.former);
+  plant.expect_each_cycle_once();
 }
 
 }  // namespace
