@@ -20,12 +20,17 @@ Controllers passed whole heartbeats to each other. One thread read all of it, in
 
 Semicolons separate runs. Each row includes those above it.
 
-| | Overload: decided in 0.5 s, from 10 s after the pause | Mbit/s into each: before; in the first 10 s; later | Judging: cores of the leader's thread, at rest and cut off |
+| | Overload: decided in 0.5 s, from 10 s after the pause | Mbit/s into each: before, in the first 10 s, and later | Judging: cores of the leader's thread, at rest and cut off |
 |---|---|---|---|
-| 0.6.0 | 4% | 1.2; 35; 41 | 0.011 and 0.243 |
-| No relays while unanswered; paths stop at the first living neighbour | 100% | 1.3; 3.3; 1.3 | 0.014 and 0.074 |
-| One way for reports, beats, slots, standing answers and digests | 100% | 0.8; 0.8; 0.9 | 0.012 and 0.065 |
-| Each silent node and each switch judged once | | | 0.013 and 0.039 |
+| 0.6.0 | 4%; 5%; 8% | 1.3, then 35 to 54, then 41 to 68 | 0.011 and 0.243; 0.213; 0.247 |
+| No relays while unanswered; paths stop at the first living neighbour | 100% | 1.3, then 3.3, then 1.3 | 0.014 and 0.074 |
+| One way for reports, beats, slots, standing answers and digests | 100% | 0.8, then 0.8, then 0.9 | 0.012 and 0.065 |
+| Each silent node and each switch judged once | 100%; 100% | 0.7, then 0.7 to 0.8, then 0.8 to 0.9 | 0.012 and 0.039; 0.042; 0.039 |
+
+Degraded revoked 10 of 10 chains, and now none in three runs. Stalls displaced 459 times, and now 295 and 327 times, which is within its scatter.
+
+With 3,932 light agents at rest and one controller down (`bench/scale/agents.py`, one run each, at a load of 125 to 150), the follower's `controller` thread went from 0.25 to 0.16 cores. Its `agents` threads took 1.35 and 1.42.
+A dead server was `suspect` after 0.05 s, and `failed` after 0.91 s, in both. So the aims for 15,000 agents, 1.5 cores and 0.05 on that thread, are far from met, and that size was not run.
 
 ## Relayed reports: one way, not a flood
 
@@ -64,9 +69,20 @@ The verdicts are the same as before. A judgement still visits every part, 20 tim
 
 ## Noise
 
-**Moves off degraded links have a budget:** 1,000 at once, and then 50 a second. Only a unit test shows it, since no script here makes the campus's hundreds of degraded links.
+**Moves off degraded links have a budget:** 1,000 at once, and then 50 a second. Only a unit test shows it.
 
-**Blaming a host for the delays on all its links is not built,** for the same reason. A stopped process gets its keep-alives stamped by the kernel, so its links do not look slow.
+**Packets that are held up on all of a host's links now count as a stall of that host.** A tunnel or a hypervisor does that while the agent runs on, so the agent never said that it was behind.
+It also got its late keep-alives in one burst, and the first of them made each link `degraded` until the last was read. Now a silence ends in `degraded` only if keep-alives stay late for half a tick.
+
+Stopping a process does not show this, since the kernel stamps its keep-alives in time. Nor does switching an injected delay on and off, which reorders packets and so looks like loss.
+It was measured in the simulation, with a patch that is not kept: three switches, nine chains, and about 90 hold-ups of 40 to 150 ms in 30 s. Four seeds:
+
+| | Displacements | Times that a chain was on a degraded link | Revisions |
+|---|---|---|---|
+| Before | 174 to 239 | 69 to 100 | 497 to 912 |
+| After | 15 to 18 | 0 | 43 to 63 |
+
+A delay that lasts on all of a host's links still degrades them. Its chains really do miss their deadlines, and leaving that host helps them.
 
 **The stalls script still fails, and no fix was found.** All its displacements come in the first 5 s, and none after every host has said that it is behind. A host's first stall of over 44 ms looks just like its death.
 One false alarm on a switch already displaces more than the 5% that the script allows. Only a longer wait for quiet hosts would hide it, and that would slow each real repair.
@@ -84,7 +100,7 @@ The new timing also showed an old fault, [N2265](bugs/n2265-late-switch-after-a-
 
 ## What is left
 
-- The judge on a thread of its own, with work that follows what has changed.
+- The judge on a thread of its own, with work that follows what has changed. At rest it is a small part of `controller`: a quarter of that thread goes to the kernel, and a third to looking up each beat's session and nodes. So the hearing should move with it.
 - The sockets. A beat and its answer cost about 35 us here, over half of it in the kernel, where 10 had been estimated. Smaller messages did not change that. Fewer of them would, such as an answer to every third beat, but a host's lease on its devices rests on those answers.
 - `Heard` still shares its connection with proposals and pings, and grows with the number of agents.
 - A change of the plant, a restart and the handshakes cost what they did. Nothing was run on separate machines.

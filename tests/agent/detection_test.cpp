@@ -203,6 +203,55 @@ TEST(Witness, SaysThatItsHostIsBehindAfterRepeatedStallsAndUntilItHasCaughtUp) {
   EXPECT_FALSE(rig.at(kEdge1).links.is_behind);
 }
 
+// The agents run on, while all that the test picks waits, and then comes in order.
+void hold_up(Rig& rig, Micros duration, const std::function<bool(const Datagram&)>& is_held) {
+  rig.delay = [&, until = rig.now() + duration](const Datagram& datagram) {
+    return is_held(datagram) ? until - rig.now() + (duration - (until - rig.now())) / 100 : 0;
+  };
+  rig.run(duration);
+  rig.delay = [](const Datagram&) { return 0; };
+  rig.run(300 * kMs);
+}
+
+TEST(Witness, SaysThatItsHostIsBehindIfThePacketsOnAllItsLinksAreHeldUpTogether) {
+  Rig rig;
+  rig.run(50 * kMs);
+  const auto is_for_edge1 = [&](const Datagram& datagram) { return datagram.to == Rig::address_of(rig.at(kEdge1)); };
+  hold_up(rig, 60 * kMs, is_for_edge1);
+  EXPECT_FALSE(rig.at(kEdge1).links.is_behind);
+  for (int count = 0; count < 2; ++count) hold_up(rig, 60 * kMs, is_for_edge1);
+  EXPECT_TRUE(rig.at(kEdge1).links.is_behind);
+  EXPECT_FALSE(rig.at(kSw1).links.is_behind);
+}
+
+TEST(Witness, IsNotBehindForNeighboursThatStallTogether) {
+  Rig rig;
+  rig.run(50 * kMs);
+  for (int count = 0; count < 5; ++count) {
+    for (const bool is_paused : {true, false}) {
+      rig.at(kSw1).paused = rig.at(kSw2).paused = is_paused;
+      rig.run(is_paused ? 60 * kMs : 200 * kMs);
+    }
+  }
+  EXPECT_TRUE(rig.at(kSw1).links.is_behind);
+  EXPECT_FALSE(rig.at(kEdge1).links.is_behind);
+}
+
+// For one of these lengths a tick falls into the burst that ends the hold-up.
+TEST(Witness, CallsNoLinkDegradedForKeepAlivesThatWereHeldUpOnce) {
+  for (Micros duration = 200 * kMs; duration < 210 * kMs; duration += kMs) {
+    Rig rig;
+    rig.run(50 * kMs);
+    std::size_t degraded = 0;
+    rig.at_each_step = [&](Rig::Process& process) {
+      degraded += std::ranges::count(process.links.reports, LinkState::degraded, &protocol::LinkReport::state);
+    };
+    hold_up(rig, duration, [&](const Datagram& datagram) { return datagram.to == Rig::address_of(rig.at(kEdge1)); });
+    EXPECT_EQ(degraded, 0) << duration;
+    EXPECT_TRUE(rig.silences().empty());
+  }
+}
+
 // The last keep-alives wait in the socket, so a witness that went by when it read them would be late by its stall.
 TEST(Witness, DatesASilenceThatItSleptThroughAsEarlyAsLeavesTheAccusedHalfASecond) {
   Rig rig;

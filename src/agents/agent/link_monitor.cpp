@@ -132,7 +132,7 @@ void LinkMonitor::set_backlog(bool has_backlog, Micros now_local) {
 void LinkMonitor::tick(Micros late_us, const Moment& now) {
   note_lateness(now);
   note_stall(late_us);
-  has_news_ |= lost_time_.add(late_us, shared_.tick_us);
+  has_news_ |= lost_time_.add(std::max(late_us, std::exchange(held_up_us_, 0)), shared_.tick_us);
   awake_ += shared_.tick_us;
   tick_local_ = now.local;
 }
@@ -166,7 +166,26 @@ void LinkMonitor::send_keep_alives(const Moment& now, bool expects_table) {
 void LinkMonitor::receive(PortIndex port, const protocol::KeepAlive& keep_alive, const dataplane::Arrival& arrival,
                           const Moment& now) {
   note_lateness(now);
-  if (sessions_[port]) has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
+  if (!sessions_[port]) return;
+  has_news_ |= sessions_[port]->receive(keep_alive, arrival, shared_, time_at(now, arrival.local));
+  if (!sessions_[port]->is_inner()) note_arrival(*sessions_[port], arrival.local);
+}
+
+// A hypervisor or a tunnel can hold up a host's packets while its agent runs on. All links then pause together, and
+// what comes first has been on its way for as long. That is a stall of the host, and no fault of any one link.
+void LinkMonitor::note_arrival(const LinkSession& session, Micros arrived_local) {
+  const Micros before_local = std::exchange(last_arrival_local_, std::max(last_arrival_local_, arrived_local));
+  const Micros pause_us = arrived_local - before_local - shared_.tick_us;
+  // A stall of the process itself has been counted by its tick.
+  if (pause_us <= micros(timers::kSwitchMargin) || pause_us > micros(timers::kMaxLag) ||
+      shared_.resumed_local > before_local)
+    return;
+  const auto has_paused = [&](PortIndex port) {
+    const std::optional<LinkSession>& other = sessions_[port];
+    return other && &*other != &session && !other->is_inner() &&
+           before_local - other->last_arrival() < 2 * shared_.tick_us;
+  };
+  if (std::ranges::any_of(active_, has_paused)) held_up_us_ = std::min(pause_us, session.excess_transit_us());
 }
 
 void LinkMonitor::send_pulses(const PulseNeeds& needs, Micros next_tick_local, const Moment& now) {

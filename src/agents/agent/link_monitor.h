@@ -120,6 +120,7 @@ class LinkMonitor {
   LinkSession* session_on(ResourceIndex link);
   void note_lateness(const dataplane::Moment& now);
   void note_stall(Micros late_us);
+  void note_arrival(const LinkSession& session, Micros arrived_local);
 
   dataplane::Dataplane& dataplane_;
   const Ways& ways_;
@@ -135,6 +136,8 @@ class LinkMonitor {
   Micros awake_ = 0;             // these two at the last tick
   Micros tick_local_ = 0;
   LostTime lost_time_;
+  Micros last_arrival_local_ = -kNever;  // of a keep-alive from any other process
+  Micros held_up_us_ = 0;                // all of them, since the last tick
   Micros backlog_since_ = kNever;
   Micros all_read_local_ = -kNever;
   Micros next_look_ = kNever;

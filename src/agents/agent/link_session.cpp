@@ -168,6 +168,10 @@ bool LinkSession::receive(const protocol::KeepAlive& keep_alive, const dataplane
   // A link that turns slow begins with a silence. Only a keep-alive that comes in good time says that all is well
   // again.
   const bool stays_bad = state_ >= LinkState::degraded && sample.transit_us > link_delay_us_ + kBearableDelay;
+  late_since_local_ = stays_bad ? std::min(late_since_local_, arrival.local) : kNever;
+  // What a stall has held up comes all at once, with the latest close behind. On a slow link the next is late too.
+  if (stays_bad && state_ == LinkState::silent && arrival.local - late_since_local_ < settings.tick_us / 2)
+    return false;
   return enter(stays_bad ? LinkState::degraded : working_state(now), now.local);
 }
 

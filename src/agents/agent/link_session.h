@@ -115,6 +115,9 @@ class LinkSession {
   // From this end to a controller, by way of the other.
   [[nodiscard]] std::uint8_t distance(const MonitorSettings& settings, Micros now_local) const;
 
+  // By how much the last keep-alive took longer than the link should.
+  [[nodiscard]] Micros excess_transit_us() const { return transit_us_ - link_delay_us_; }
+
   [[nodiscard]] bool is_inner() const { return inner_; }
   [[nodiscard]] protocol::LinkState state() const { return state_; }
   [[nodiscard]] protocol::LinkReport report(const MonitorTime& now) const;
@@ -182,7 +185,8 @@ class LinkSession {
   Micros error_awake_ = -kNever;
   Micros degraded_until_ = -kNever;  // these two by the local clock
   Micros held_until_ = -kNever;
-  Micros since_local_;  // of the state
+  Micros late_since_local_ = kNever;  // all keep-alives have taken longer than chains can bear since then
+  Micros since_local_;                // of the state
 };
 
 }  // namespace hollowmere::agent

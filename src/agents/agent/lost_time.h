@@ -6,8 +6,9 @@
 
 namespace hollowmere::agent {
 
-// Tells whether this agent's host is behind: short of processor time, and not just late once. The next stall of such a
-// host can be many times as long as any so far, so the controllers do not take a short silence there for a failure.
+// Tells whether this agent's host is behind: short of processor time, and not just late once. That may stall the agent
+// itself, or only its packets. The next stall of such a host can be many times as long as any so far, so the
+// controllers do not take a short silence there for a failure.
 class LostTime {
  public:
   // Call it at each tick, with how late that is. Returns whether the host has just fallen behind.
