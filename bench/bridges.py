@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Measures real frames on Linux bridges with finite queues. Run it as root. It takes about two and a half minutes.
+"""Measures real frames on Linux bridges with finite queues. Run it as root. It takes about three minutes.
 
 flood     Three chains cross a ring, beside 150% of foreign traffic on its trunk and on their server's port.
 failures  The same ring is cut, and its switches are switched off, one at a time.
+classes   A control loop of 10 ms joins them in the small class, beside the same flood.
 picture   5 MB cross three gigabit links to a job of 5 ms, and the result is due within 60 ms.
 
 The switches are software, so they stand still whenever a hypervisor takes their core away, and then overflow. A probe
@@ -32,12 +33,13 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests/networks"))
 import running_ring  # noqa: E402
 from bed import Bed  # noqa: E402
 from harness import BINARY, wait_for  # noqa: E402
-from rings import edge, ring as ring_of  # noqa: E402
+from rings import SMALL_CLASS, edge, ring as ring_of  # noqa: E402
 from running_ring import SERVERS, RunningRing  # noqa: E402
 
 Json = dict[str, Any]
 WATCHED_S = 2.5  # after each failure
 CALM_BELOW_US = 1000
+LOOP_US = 10_000
 
 # The source, the stage or the sink of the picture. They check only its two ends, and the stage takes 4.5 ms.
 PICTURE_PROGRAM = """
@@ -214,6 +216,24 @@ def picture(options: argparse.Namespace) -> str:
     return f"picture within {options.picture_ms} ms: {sum(drops.values())} reserved packets dropped; {heard.summary()}"
 
 
+def classes(options: argparse.Namespace) -> str:
+    plant = running_ring.plant(1000 * options.stall_ms, options.mbps, 1000 * options.period_ms) | SMALL_CLASS
+    with cluster_on(plant, options.share_cores) as ring:
+        ring.run_chains(1000 * options.deadline_ms, wcet_us=3000)
+        ring.run_loop(LOOP_US, 1000 * options.loop_ms)
+        hasten_programs(ring)
+        floods = [ring.bed.flood(switch, "edge-1", 1.5 * options.mbps, options.seconds / 2)
+                  for switch in ("sw-1", "sw-3")]
+        before = {chain: len(ring.heard(chain)) for chain in SERVERS}
+        loop = Heard(ring, ["loop"], options.loop_ms, lambda: [each.wait() for each in floods])
+        pictures = Counter(word_for(line) for chain, first in before.items() for line in ring.heard(chain)[first:])
+        drops = {kind: sum(ring.bed.drops(kind).values()) for kind in ("small", "reserved", "ordinary")}
+        report({"scene": "classes", "loop": loop.words(["loop"]), "pictures": pictures, "drops": drops,
+                "small_packets_at_the_flooded_server": ring.bed.queues("small")["sw-3", "to-edge-1"]["packets"]})
+    return (f"classes: {drops['small']} small and {drops['reserved']} large packets dropped; {pictures['on_time']} of "
+            f"{pictures.total()} pictures on time; the loop within {options.loop_ms} ms: {loop.summary()}")
+
+
 def outcome(name: str, scene: Callable[[], str]) -> str:
     """On a machine that stalls for long a scene may never get going, which must not cost the others' figures."""
     try:
@@ -234,15 +254,17 @@ def ring_scenes(options: argparse.Namespace) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenes", nargs="*", default=["flood", "failures", "picture"])
+    parser.add_argument("scenes", nargs="*", default=["flood", "failures", "classes", "picture"])
     parser.add_argument("--share-cores", action="store_true", help="leave the bridges' work on the senders' cores")
     for name, default in [("mbps", 100), ("period-ms", 50), ("stall-ms", 5), ("deadline-ms", 160), ("seconds", 60),
-                          ("failures", 8), ("picture-ms", 60), ("mtu", 9000)]:
+                          ("failures", 8), ("loop-ms", 25), ("picture-ms", 60), ("mtu", 9000)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     options = parser.parse_args()
     summary = []
     if {"flood", "failures"} & set(options.scenes):
         summary.append(outcome("ring", lambda: ring_scenes(options)))
+    if "classes" in options.scenes:
+        summary.append(outcome("classes", lambda: classes(options)))
     if "picture" in options.scenes:
         summary.append(outcome("picture", lambda: picture(options)))
     print(*summary, sep="\n")

@@ -3,7 +3,7 @@ import socket
 from pathlib import Path
 
 import running_ring
-from rings import BedTest, harness
+from rings import SMALL_CLASS, BedTest, harness
 from running_ring import SERVERS, checked_program
 
 STALL_US, DEADLINE_US = 40_000, 1_500_000
@@ -88,3 +88,26 @@ class FramesOnBridges(BedTest):
             self.bed.restore("sw-2")
             self.ring.await_healthy()
         self.survive(self.bed.power_off, {"r3", "r4"}, "sw-4", revoked={"c"})
+
+
+class TwoClasses(BedTest):
+    def test_a_loop_goes_in_the_small_class_beside_pictures_and_a_flood_that_carries_its_mark(self):
+        bed = self.build(running_ring.plant(STALL_US) | SMALL_CLASS)
+        ring = running_ring.RunningRing(bed, self.folder).up().run_chains(DEADLINE_US)
+        self.assertEqual(bed.queues("small")["sw-3", "to-edge-1"]["packets"], 0)
+        ring.run_loop(running_ring.PERIOD_US, DEADLINE_US)
+        chains = [*SERVERS, "loop"]
+        grants = {chain: ring.status(chain)["grants"] for chain in chains}
+        self.assertEqual({chain: grants[chain][0]["hops"][0].get("class") for chain in chains},
+                         {**dict.fromkeys(SERVERS), "loop": "small"})
+        for switch, dscp in ("sw-1", 0), ("sw-3", 48):
+            bed.flood(switch, "edge-1", 150, harness.PATIENCE_S, dscp)
+        harness.wait_for(lambda: {"sw-1", "sw-3"} <= {node for node, _ in bed.drops("ordinary")}, "full queues")
+        ring.await_results(chains, 30)
+        small = bed.queues("small")["sw-3", "to-edge-1"]
+        self.assertGreaterEqual(small["packets"], 30)
+        self.assertLess(small["bytes"] / small["packets"], 600)  # so none is of a picture or of the flood
+        self.assertEqual((bed.drops("small"), bed.drops()), ({}, {}))
+        for chain in chains:
+            self.assertEqual([grant["id"] for grant in ring.status(chain)["grants"]], [grants[chain][0]["id"]])
+            self.assertTrue(all(line["intact"] for line in ring.heard(chain)))
