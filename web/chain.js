@@ -129,6 +129,7 @@ export const chainView = {
     heading("Chain", chain.id, badge(chain.state)),
     chain.message && warning(chain.message),
     chain.waits_for && note(`It waits for ${chain.waits_for}.`),
+    chain.host_loss && note(chain.host_loss.message),
     chain.failed_change && warning("Its last change was taken back: ", chain.failed_change.message),
     chain.problems.map((problem) => drawProblem(chain, problem)),
     distinct(chain.grants.flatMap(breachesOf).map(drawBreach)),

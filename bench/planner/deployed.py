@@ -34,7 +34,7 @@ class Form(NamedTuple):
 class Held(NamedTuple):
     chains: int
     protected: int
-    empty: int  # protected chains without a fallback, since their stages run on their devices' hosts
+    on_host: int  # protected chains with a stage on a device's host, where their protection is empty
     mean_ms: float
     p99_ms: float
 
@@ -123,19 +123,20 @@ def schedule(form: Form, folder: Path, cycles: int = 0) -> Held:
     (plant, scenario), ledger = save(form, folder), folder / "ledger.json"
     report = json.loads(run(BIN, "schedule", plant, scenario, "--ledger", ledger, "-o", "json"))
     (folder / "report.json").write_text(json.dumps(report))
-    run(BIN, "verify", plant, ledger)
+    verified = json.loads(run(BIN, "verify", plant, ledger, "-o", "json"))
     if cycles:
         run(sys.executable, "-B", "tests/faults/check_ledger.py", plant, ledger)
-        played = json.loads(run(BIN, "simulate", plant, ledger, "--cycles", cycles, "--threads", 1, "-o", "json"))
+        played = json.loads(run(BIN, "simulate", plant, ledger, "--cycles", cycles, "--aim", 5 * cycles,
+                                "--threads", 1, "-o", "json"))
         if played["packets"]["dropped"] or played["packets"]["longest_stay"] > 1:
             sys.exit(f"{folder}: a packet was dropped or passed its bound: {played['packets']}")
-    protected = [status for status in json.loads(ledger.read_text())["chains"] if "fallbacks" in status]
-    return Held(report["chains"], len(protected), sum(not status["fallbacks"] for status in protected),
+    protected = sum("exposed" in status for status in json.loads(ledger.read_text())["chains"])
+    return Held(report["chains"], protected, verified["protected_but_on_host"],
                 report["planning_us"]["mean"] / 1e3, report["planning_us"]["p99"] / 1e3)
 
 
 def describe(name: str, held: Held, whole: Held) -> str:
-    return (f"  {name:12} {held.chains:6} {held.chains / whole.chains:7.1%} {held.empty:5} of {held.protected:<5}"
+    return (f"  {name:12} {held.chains:6} {held.chains / whole.chains:7.1%} {held.on_host:5} of {held.protected:<5}"
             f"{held.mean_ms:8.2f} {held.p99_ms:8.2f}")
 
 
@@ -159,7 +160,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the files in DIR/FAMILY-SEED/FORM")
     args = parser.parse_args()
-    print(f"  {'':12} {'held':>6} {'share':>7} {'no fallback':>13} {'mean ms':>8} {'p99 ms':>8}")
+    print(f"  {'':12} {'held':>6} {'share':>7} {'on a host':>13} {'mean ms':>8} {'p99 ms':>8}")
     with tempfile.TemporaryDirectory(prefix="deployed-") as scratch, ThreadPoolExecutor(args.jobs) as pool:
         for result in [pool.submit(measure, family, seed, (args.keep or Path(scratch)) / f"{family}-{seed}", args)
                        for family in args.families for seed in args.seeds]:

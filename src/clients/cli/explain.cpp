@@ -191,6 +191,7 @@ void print_protection(const json::value& chain) {
   if (text_of(chain, "state") != "running") return;
   say("It would stop with the loss of: {}.", parts_text(field_of(chain, "exposed")));
   say("Any other single loss leaves a gap of at most {}.", duration_text(number_of(chain, "gap_us")));
+  if (const json::value& loss = field_of(chain, "host_loss"); loss.is_object()) print_line(text_of(loss, "message"));
 }
 
 void print_counts(const json::value& measured, const std::string& where) {

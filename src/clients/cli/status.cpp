@@ -65,6 +65,11 @@ void print_plant(const json::value& view, const Target& target) {
   facts.add(
       {"Chains", fmt::format("{} running, {} admitted, {} displaced, {} revoked", text_of(chains, "running"),
                              text_of(chains, "admitted"), text_of(chains, "displaced"), text_of(chains, "revoked"))});
+  if (const std::int64_t count = client::integer_of(view, "protected_but_on_host"); count > 0) {
+    facts.add(
+        {"On a host", fmt::format("{} with a stage on a device's host, whose loss no protection covers (see explain)",
+                                  counted(count, "protected chain"))});
+  }
   if (const json::array& devices = list_of(view, "unwatched"); !devices.empty())
     facts.add({"Unwatched", some_of(devices) + " (no ping is answered, so chains run on if it is off)"});
   for (const json::value& changeover : list_of(view, "changeovers"))

@@ -5,11 +5,12 @@
 #include "cli/command.h"
 #include "cli/terminal.h"
 #include "format/read.h"
+#include "model/host_loss.h"
 
 namespace hollowmere::cli {
 namespace {
 
-void print_for_a_person(const analysis::Audit& audit) {
+void print_for_a_person(const analysis::Audit& audit, std::size_t on_hosts) {
   constexpr std::size_t kShown = 20;
   const std::size_t faults = audit.faults.size();
   for (std::size_t i = 0; i < std::min(faults, kShown); ++i) print_line(audit.faults[i]);
@@ -25,6 +26,7 @@ void print_for_a_person(const analysis::Audit& audit) {
     say("Chains that survive every single failure that they asked to: {}. Lacking protection: {}. Fallbacks: {}.",
         audit.protected_chains, audit.lacking_protection, audit.fallbacks);
   }
+  if (on_hosts > 0) say("Protected chains with a stage on a device's host, whose loss nothing covers: {}.", on_hosts);
   if (audit.cutting_frames > 0) {
     say("Grants that are proven only if frames may be cut, which Ethernet cannot do: {}.", audit.cutting_frames);
   }
@@ -36,19 +38,22 @@ int verify(const Arguments& arguments) {
   const std::vector<ChainPtr> chains = format::load_ledger(arguments.text("LEDGER"), *plant, &unreadable);
   analysis::Audit audit = analysis::audit(*plant, chains);
   audit.faults.insert(audit.faults.begin(), unreadable.begin(), unreadable.end());
+  const std::size_t on_hosts =
+      std::ranges::count_if(chains, [&](const ChainPtr& chain) { return is_protected_but_on_host(*plant, *chain); });
   if (arguments.json()) {
     print_json({{"ok", audit.faults.empty()},
                 {"chains", audit.chains},
                 {"grants", audit.grants},
                 {"fallbacks", audit.fallbacks},
                 {"protected", audit.protected_chains},
+                {"protected_but_on_host", on_hosts},
                 {"lacking_protection", audit.lacking_protection},
                 {"grants_cutting_frames", audit.cutting_frames},
                 {"worst_miss_bound", audit.worst_miss_bound},
                 {"compute_booked", audit.compute_booked},
                 {"faults", boost::json::value_from(audit.faults)}});
   } else {
-    print_for_a_person(audit);
+    print_for_a_person(audit, on_hosts);
   }
   return audit.faults.empty() ? kOk : kFaultOrChanges;
 }

@@ -6,6 +6,7 @@
 #include "format/listed_grants.h"
 #include "format/put.h"
 #include "format/write.h"
+#include "format/write_host_loss.h"
 #include "model/passive.h"
 #include "model/segment.h"
 #include "model/waits.h"
@@ -237,6 +238,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant, Chan
     put_parts(out, R"(,"exposed":)", chain.exposed, plant);
     put(out, R"(,"gap_us":)", chain.gap_us);
   }
+  write_host_loss(out, chain, plant);
   if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
   if (chain.timed) write_next(out += R"(,"next":)", chain, plant);
   if (chain.protection_missing) out += R"(,"protection_missing":true)";

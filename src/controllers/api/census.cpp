@@ -4,11 +4,16 @@
 
 #include "api/attention.h"
 #include "api/parts.h"
+#include "model/host_loss.h"
 
 namespace hollowmere::api {
 
 void Censuses::Books::count(const Chain& chain, int sign) {
   counts.by_state[static_cast<std::size_t>(chain.state)] += sign;
+  if (is_protected_but_on_host(*std::get<PlantPtr>(setting), chain)) {
+    counts.protected_but_on_host += sign;
+    return;
+  }
   // A chain lacks no protection where the plant has no way around, but has none either.
   const bool has_second_path = std::ranges::any_of(chain.grants, [](const Holding& one) { return one.twin != 0; });
   if (chain.spec->protection != Protection::none && !chain.over() && !chain.protection_missing && has_second_path)

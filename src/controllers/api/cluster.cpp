@@ -95,6 +95,7 @@ void add_ledger(Object& out, const ledger::Tables& tables, const Census& census)
       .add("nodes", std::ranges::count(plant.nodes(), false, &Node::removed))
       .add("links", std::ranges::count(plant.links(), false, &Link::removed));
   out.add("protected_chains", census.protected_chains);
+  if (plant.has_segments()) out.add("protected_but_on_host", census.protected_but_on_host);
   Object chains(out.key("chains"));
   for (const State state : kListedStates) chains.add(name_of(state), census.count(state));
 }

@@ -16,6 +16,7 @@
 #include "api/timings.h"
 #include "api/writes.h"
 #include "format/write.h"
+#include "format/write_host_loss.h"
 #include "ledger/roster.h"
 #include "model/graph.h"
 #include "model/passive.h"
@@ -288,6 +289,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
               [&](Object& entry, const Holding& holding) { add_fallback(entry, around, chain, holding); });
   format::write_parts(out.key("exposed"), chain.exposed, plant);
   out.add("gap_us", chain.gap_us).add("protection_missing", chain.protection_missing);
+  format::write_host_loss(out.text(), chain, plant);
 }
 
 // The cluster's view is a little newer than the status, so its plant has all of the chain's parts.
