@@ -172,6 +172,27 @@ TEST(Shedding, AnInletThatFallsBehindIsAnOverloadUnlessItsThreadHasBeenStalled) 
   }
 }
 
+// N2285: a stall fills the socket. A thread with time to spare then catches up, and an overloaded one stays that late.
+TEST(Shedding, LatenessThatAStallHasBegunIsAnOverloadIfWorkKeepsItUp) {
+  for (const bool catches_up : {true, false}) {
+    carrier::Report report;
+    carrier::Shedder shedder(report);
+    for (const char* chain : {"a", "b"}) {
+      dataplane::Flow flow;
+      flow.holding = attached({.chain = chain}).install(0).holding;
+      flow.period_us = kPeriod;
+      flow.places.emplace_back().message = sent_by(kCam);
+      shedder.sheds(flow, 0, 0);
+    }
+    for (Micros now = 0; now < 400 * kMillisecond; now += 100) {
+      shedder.note_lateness(carrier::Shedder::parcels, 5 * kMillisecond - (catches_up ? now % 50'000 / 10 : 0), now);
+      shedder.note_loss(carrier::Shedder::parcels, now);
+      if (catches_up && now % 50'000 == 49'900) now += 50'000;  // the next stall
+    }
+    EXPECT_EQ(report.sheddings.empty(), catches_up);
+  }
+}
+
 TEST(Shedding, TimersThatAreOnlyDueTogetherAreNoOverloadButEverLaterOnesAre) {
   for (const Micros worst_us : {100, 2'000}) {
     carrier::Report report;

@@ -9,6 +9,8 @@
 namespace hollowmere::carrier {
 namespace {
 
+// A thread that is not overloaded halves its lateness within so many times that lateness.
+constexpr Micros kTimesToCatchUp = 16;
 // Losses that are closer than the first have one cause, and those further apart than the second are unrelated.
 constexpr Micros kOneLoss = 15 * kMillisecond;
 constexpr Micros kRelatedLosses = 1'100 * kMillisecond;
@@ -52,6 +54,16 @@ void Shedder::Lateness::note(Micros new_late_us, Micros now, Micros busy_since) 
   const Micros before = std::exchange(noted, now);
   const Micros growth_us = std::min(new_late_us - std::exchange(late_us, new_late_us), now - before);
   by_work_us = std::clamp<Micros>(by_work_us + (before >= busy_since ? growth_us : 0), 0, late_us);
+  const bool has_caught_up = now - late_us >= before;
+  if (has_caught_up || late_us < level_us / 2 || late_us > 2 * level_us) {
+    level_us = late_us;
+    level_since = now;
+  }
+}
+
+// Once a buffer is full, the lateness grows no further, whatever has filled it.
+bool Shedder::Lateness::is_overload() const {
+  return 2 * by_work_us > late_us || noted - level_since > kTimesToCatchUp * std::max(level_us, kLongestRound);
 }
 
 void Shedder::note_lateness(Line line, Micros late_us, Micros now) {
@@ -74,7 +86,7 @@ void Shedder::note_loss(const Reading& reading) {
 }
 
 void Shedder::count_loss(const Lateness& line, Micros now) {
-  if (2 * line.by_work_us <= line.late_us || now - last_loss_ < kOneLoss || now < settled_) return;
+  if (!line.is_overload() || now - last_loss_ < kOneLoss || now < settled_) return;
   losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
   shed_some(now);
 }

@@ -39,9 +39,13 @@ class Shedder {
     // The part that has built up little by little, while the thread was at work. The rest comes from stalls of the
     // host, which shedding would not prevent.
     Micros by_work_us = 0;
+    // It has stayed within half and twice of this since then, and the line has never been empty.
+    Micros level_us = 0;
+    Micros level_since = 0;
 
     // The thread has been at work since `busy_since`.
     void note(Micros new_late_us, Micros now, Micros busy_since);
+    [[nodiscard]] bool is_overload() const;
   };
   struct Carried {
     std::string id;
