@@ -23,6 +23,14 @@ The sender now cuts a parcel straight into its write, which saves one of its two
 
 Hosted cameras send no packets, so their runs show the copiers and the pages. At 50 Gbit/s, 0.6.0 had 1.1; 99.0; 99.4% on time, and missed 997 to 3,537 frames in the warm-up. Now all were on time in three runs, on 0.94 to 1.33 cores.
 
+| Runs of 60 s | With 15% of the time stolen by the hypervisor: on time, % | With under 0.5% | Cores then |
+|---|---|---|---|
+| 25 Gbit/s over loopback | 64.3 | 99.91 | 1.77 |
+| The same over a bridge | 64.4 | 99.78 | 1.84 |
+| 50 Gbit/s of hosted cameras | 99.25, with 2.6% stolen | 100 | 1.09 |
+
+Of the 91 misses on the bridge, 81 were turns that the test's own cameras overran. One short run of 35 Gbit/s had 84% on time, with the senders' cores full. One of 100 from hosted cameras had 97.2%, on 2.7 cores.
+
 ## Receiving
 
 | Question | Options | Choice |
@@ -81,8 +89,10 @@ Lateness is kept for each socket, and counts as the work's only if its thread ha
 | 30 on two cores, with two priorities: all | 63.9; 75.3; 74.1 | 60.6; 66.0; 83.4 |
 | The higher priority alone | 93.3; 88.9; 87.2 | 97.3; 96.1; 98.4 |
 | 14 on one core, with two priorities: the higher | 95.4; 100; 65.7 | 99.6; 100; 99.9 |
+| 25 on one core, for 5 s: the higher | 63.6; 94.1; 71.2 | 92.4; 66.9; 0.5 |
 
-So overload still costs the higher priority some frames: it takes three losses to begin, and each trial of a shed chain costs more. On one core it could also [end the node](bugs/n2284-overload-looked-like-a-death.md).
+The runs near 0 led to [N2285](bugs/n2285-overload-never-shed.md), which is mended since. After that, three runs of 25 Gbit/s on three cores had 100; 100; 98.5% on time. On one core an overload could also [end the node](bugs/n2284-overload-looked-like-a-death.md).
+Overload still costs the higher priority some frames: it takes three losses to begin, and each trial of a shed chain costs more.
 
 ## What stands in the way
 
