@@ -29,6 +29,7 @@ The carrier gets up to twenty more orders a second. A second agent is rejected a
 **What is left.**
 
 - A host that loses the controllers together with a neighbour, or that has none, sees just what it sees when the controllers are down. `DistantHost.N2052NorIfNoNeighbourOfItHearsOfTheRestore` is still expected to fail.
+- By reading: after a restart of the controllers, neighbours that stand in line for a handshake for over 0.5 s can be too late to keep a spare out ([N2380](bugs/n2380-spare-at-a-restart.md)).
 - By reading: a first agent that wakes in the very milliseconds in which its spare is registered can get one more lease.
 
 **Results,** with real processes on a busy machine. The figures for 0.6.0 are those of the tester that found the bugs, which is a model.
@@ -39,5 +40,6 @@ The carrier gets up to twenty more orders a second. A second agent is rejected a
 | A frozen host wakes | Repeats in 9 of 36 swaps | 0 of 100 |
 | N2160, N1870 and N2052, with neighbours that restart | Doubled | None, in one run each |
 
-**What I got wrong.** I took the lease to be all that a spare needs. The simulation then showed the spare itself telling 1.1 s of old cycles as missed: it took its own start for the end of the process before it, though it had waited beside that one.
+**What I got wrong.** I guessed that controllers which restart hear the neighbours before any spare, since they need agents to learn the time. A tester showed otherwise within minutes ([N2380](bugs/n2380-spare-at-a-restart.md)).
+I took the lease to be all that a spare needs. The simulation then showed the spare itself telling 1.1 s of old cycles as missed: it took its own start for the end of the process before it, though it had waited beside that one.
 I had not expected the lease to mend anything else, but it also ends the repeats after a jump of the clock that no neighbour shows (N1903).

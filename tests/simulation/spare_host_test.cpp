@@ -67,6 +67,21 @@ TEST_F(SpareHost, N2300TakesOverOnlyWhenAFirstThatHearsNobodyIsSilent) {
   expect_a_line_that_runs_and_no_cycle_twice();
 }
 
+TEST_F(SpareHost, N2380IsRefusedByControllersThatHaveYetToHearTheNeighbours) {
+  plant.breakdowns.inflict(Kind::cut_management, edge_of(0));
+  Agents::Host& spare = plant.agents.start_spare(edge_of(0));
+  const std::string address = plant.record.tables().addresses[edge_of(0)];
+  for (Micros away_us = 200 * kMillisecond; away_us < 400 * kMillisecond; away_us += 25 * kMillisecond) {
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    keep_starting(spare, 100 * kMillisecond);
+    plant.run(away_us);
+    plant.controllers.group.start_all();
+    keep_starting(spare, 3 * kSecond);
+    ASSERT_EQ(plant.record.tables().addresses[edge_of(0)], address) << away_us;
+  }
+  expect_a_line_that_runs_and_no_cycle_twice();
+}
+
 TEST_F(SpareHost, N2301AFrozenFirstRepeatsNothingWhenItWakes) {
   plant.breakdowns.inflict(Kind::pause, edge_of(0));
   plant.run(2 * kSecond);

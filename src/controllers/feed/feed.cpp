@@ -265,7 +265,8 @@ bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now)
     if (now - heard >= (has_its_socket ? timers::kOverdueAfter : timers::kFailAfter)) continue;
     // One that has just died is heard too, until its neighbours have missed it. So only later words count.
     if (!session.waits_since) session.waits_since = now;
-    if (heard - *session.waits_since < timers::kMostPatience + timers::kHeartbeatEvery) {
+    if (heard - *session.waits_since < timers::kMostPatience + timers::kHeartbeatEvery ||
+        now - heard >= timers::kOverdueAfter) {
       admitting_.emplace_back(session.id, session.subscription->number);
       return true;
     }

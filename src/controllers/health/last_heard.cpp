@@ -3,9 +3,19 @@
 #include "model/probes.h"
 
 namespace hollowmere::health {
+namespace {
+
+// Agents that are running call a controller that has come back within this time. A new one that waits so long still
+// answers the roll call.
+constexpr Duration kToHearNeighbours = 5 * timers::kHeartbeatEvery;
+
+}  // namespace
 
 PlantTime last_heard_by_neighbours(const Plant& plant, const Evidence& evidence, NodeIndex node) {
-  Micros last_us = -kNever;
+  // This controller has been away, and the neighbours' word may be yet to come. So the agent does not count as silent
+  // for timers::kFailAfter until they have had their time.
+  const PlantTime in_doubt_from = evidence.roll_called() + kToHearNeighbours - timers::kFailAfter;
+  Micros last_us = evidence.has_heard_since_own_absence(node) ? -kNever : micros(in_doubt_from);
   const auto ask = [&](NodeIndex neighbour, const auto& link_or_way) {
     const Testimony& witness = evidence.of(neighbour);
     const protocol::LinkReport* report = witness.report_on(link_or_way);
