@@ -43,3 +43,26 @@ With the planner of 0.6.0, one class and seed 11. Both columns have the same hos
 | `rooms` | 145 | 415 |
 | `conveyors` | 502 | 496 |
 
+With the planner that has levels, on seed 301 (`deployed.py --variants one-tree one-class`):
+
+| | Assigned | But all in tree 0 | But one class |
+|---|---|---|---|
+| `halls` | 1,456 | 576 | 1,346 |
+| `campus` | 2,922 | 1,962 | 2,921 |
+| `rooms` | 1,867 | 1,311 | 1,804 |
+| `rings` | 1,363 | 1,359 | 1,361 |
+| `conveyors` | 1,012 | **1,033** | 908 |
+
+On `conveyors` the assigned trees cost 2%. Our guess is that a device which is sent the longer way round needs more memory than the estimate's fixed lag shows.
+
+## Open: one spine can cut a device off from all its hosts
+
+In `halls`, more than half of the devices reach their hosts in both rooms through one spine, so that spine or its room takes them all. We tried a cost of four links for each switch or zone on all of a device's ways.
+
+| Devices that the loss of the one or the other room cuts off | Without that cost | With it | Chains held |
+|---|---|---|---|
+| `halls`, seed 3 | 419 and 457 of 1,618 | 207 and 381 | 1,456 in both |
+| The outside plant | 504 and 643 of 1,762 | 457 and 574 | 1,419, then 1,406 |
+
+That is too little for its price, so it is not in the product. The derived trees are the limit. There are eight, and in a tree at most three of the twelve halls' switches can have more than one uplink.
+A cure needs a tree that is rooted at each hall's switch, together with that cost. The derived trees may never change, so `assign` would have to add further ones, and the plant's owner would have to ask for that.
