@@ -9,6 +9,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Rules that ended a family of bugs
 
+- [device-lease](device-lease.md): an agent serves its devices only while somebody hears it.
+- [late-handovers](late-handovers.md): in a drain, the devices follow the frames.
 - [checks-of-0.6.0](checks-of-0.6.0.md): who tried these fixes, and what the fixes broke.
 - [plant-check](plant-check.md): a new plant is checked against the whole ledger.
 - [rules-of-changes](rules-of-changes.md): one wish for each chain, and outcomes that are true.
@@ -50,6 +52,9 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## The proof and the planner
 
+- [port-levels](port-levels.md): a port's delay follows its load.
+- [assign](assign.md): hosts, trees and classes, chosen so that bursts do not meet.
+- [plants-as-owned](plants-as-owned.md): generating the plant that users own, and protection that is empty.
 - [ladders](ladders.md): why a hop gets a few chances, and how they are chosen.
 - [whole-frames](whole-frames.md): budgets that never cut an Ethernet frame.
 - [frame-rates](frame-rates.md): cameras at 30 and 60 frames a second, which fit no period.
@@ -92,6 +97,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Failures and protection
 
+- [coming-back-unattended](coming-back-unattended.md): attached chains return by themselves after a power cut.
+- [draining-one-of-two-rooms](draining-one-of-two-rooms.md): a drain can give protection up for the while.
 - [detection](detection.md): quick detection against false alarms.
 - [link-monitor](link-monitor.md): measuring a link's loss, delay and clocks.
 - [two-seconds](two-seconds.md): making the two seconds hold by construction.
@@ -121,6 +128,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Frames and users' programs
 
+- [carrier-parts](carrier-parts.md): the carrier in parts with one job each.
+- [wire-threads](wire-threads.md): bytes leave the thread that decides.
 - [orders](orders.md): a source works its turns out from the present order, and confirms it.
 - [checklist-facts](checklist-facts.md): each agent reports on its own programs, and judges no spec.
 - [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
@@ -142,6 +151,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## The log and the disk
 
+- [one-protocol](one-protocol.md): one protocol, and stored data that is raised on loading.
 - [consensus-library](consensus-library.md): libraft for the rules, with our own timers and sending.
 - [quarantine](quarantine.md): one rule for controllers that come back with any disk.
 - [store](store.md): a plain file against SQLite.
@@ -156,6 +166,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Speed and scale
 
+- [heartbeats-under-load](heartbeats-under-load.md): being slow brings the controllers no more work.
 - [tree-by-process](tree-by-process.md): folders by process, indexes with types of their own, one capacity rule, and why `src/` did not shrink.
 - [many-agents](many-agents.md): thousands of agents: the line for handshakes, readiness, tables that resume, and heartbeats that did not get cheaper.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
@@ -194,6 +205,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Checking
 
+- [checking-levels](checking-levels.md): the ports' levels from outside, and the small class on Linux bridges.
+- [ci-in-fifteen-minutes](ci-in-fifteen-minutes.md): what each step towards a shorter CI gains.
 - [cluster-simulation](cluster-simulation.md): the whole cluster from a seed; the next supersedes its scenes.
 - [mixed-simulation](mixed-simulation.md): one run for all features, and what it finds in 0.2.0.
 - [simulated-changes](simulated-changes.md): stopped lines, broken models and scripts as the net under the new life cycle, and what that caught.
