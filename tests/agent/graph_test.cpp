@@ -109,7 +109,8 @@ class Graphs : public testing::TestWithParam<bool> {
 INSTANTIATE_TEST_SUITE_P(Attached, Graphs, testing::Bool());
 
 TEST_P(Graphs, EachSinkCountsByItsOwnDeadline) {
-  admit({.second_deadline_us = 6'500});
+  // Real frames go early, and simulated ones reach the second sink after 7 ms.
+  admit({.second_deadline_us = GetParam() ? 300 : 6'500});
   rig.run(kSecond);
   EXPECT_EQ(misses()[0], 0);
   EXPECT_EQ(sinks()[1].on_time, 0);

@@ -31,7 +31,7 @@ std::vector<Miss> misses_in(Rig& rig, delivery::Testimony& testimony, const deli
   return delivery::list_misses(testimony, rig.plant(), filter).misses;
 }
 
-// Hop k of the chain has its one slot k ms after the release.
+// Hop k of the chain has its one slot k ms after the release. Its frames go early, and reach the stage after 0.1 ms.
 class RealMisses : public testing::Test, protected Works {
  protected:
   RealMisses() {
@@ -71,7 +71,7 @@ TEST_F(RealMisses, FramesThatAreOnTimeLeaveNoRecord) {
 }
 
 TEST_F(RealMisses, ASlowLinkIsNamedWithTheTimesDueAndCame) {
-  delay_victim(kEdge1, {1'500});
+  delay_victim(kEdge1, {2'400});
   const std::vector<Miss> all = listed();
   ASSERT_THAT(all, SizeIs(1));
   EXPECT_EQ(all[0].first_release_us, victim_us);
@@ -87,7 +87,7 @@ TEST_F(RealMisses, ASlowLinkIsNamedWithTheTimesDueAndCame) {
 }
 
 TEST_F(RealMisses, AStageThatOverrunsIsNamedWithTheTimeOfItsAnswer) {
-  answer_victim(Role::stage, {.after_us = 3 * kMs});
+  answer_victim(Role::stage, {.after_us = 4'900});
   const std::vector<Miss> all = listed();
   ASSERT_THAT(all, SizeIs(1));
   const protocol::Drop& drop = *all[0].drop;
@@ -167,7 +167,7 @@ TEST_F(RealMisses, AFilterCutsASeriesAtItsCycles) {
 
 TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
   Works works;
-  const Way way = attached({.bytes = 3'100});
+  const Way way = in_booked_slots(attached({.bytes = 3'100}));
   works.admit(way, changed(way.install(0), [](Grant& grant, Spec&) {
                 grant.hops[0].runs = {{0, 4, 1'500}};
                 grant.hops[1].runs = {{8, 2, 1'500}, {12, 2, 1'500}};

@@ -94,8 +94,9 @@ TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
   run(kSecond);
   expect_one_turn_on_a_lane();
   const auto is_stage = [](const Carriers::Called& call) { return call.program.role == Role::stage; };
-  const Micros start_us = std::ranges::find_if(carriers.calls, is_stage)->at_us;
-  carriers.is_stalled = [&](NodeIndex node) { return node == kEdge1 && (rig.plant_time() - start_us) % kPeriod < kMs; };
+  // A chain's first call is at its booked time. The stall begins at the release, so that no frame can go early.
+  const Micros booked_us = std::ranges::find_if(carriers.calls, is_stage)->at_us % kPeriod;
+  carriers.is_stalled = [&](NodeIndex node) { return node == kEdge1 && rig.plant_time() % kPeriod < booked_us + kMs; };
   carriers.calls.clear();
   run(100 * kMs);
   std::erase_if(carriers.calls, std::not_fn(is_stage));

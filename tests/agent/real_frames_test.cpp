@@ -44,7 +44,7 @@ class RealFrames : public testing::TestWithParam<bool>, protected Works {
 INSTANTIATE_TEST_SUITE_P(Processes, RealFrames, testing::Bool());
 
 TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
-  admit(attached());
+  admit(in_booked_slots(attached()));
   rig.run(kSecond);
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
@@ -124,8 +124,8 @@ TEST(RealDelay, SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames) {
 // N1780
 TEST(RealDelay, SoIsOneThatIsLessThanAMillisecondSlower) {
   Works works(false);
-  works.admit(attached(),
-              changed(attached().install(0), [](Grant& grant, Spec&) { grant.hops[2].runs[0].first -= 4; }));
+  works.admit(attached(), changed(in_booked_slots(attached()).install(0),
+                                  [](Grant& grant, Spec&) { grant.hops[2].runs[0].first -= 4; }));
   const auto delay_to = [](const std::string& to) { return Micros{to == std::to_string(kEdge1) ? 750 : 0}; };
   works.rig.delay = [&](const Datagram& datagram) { return delay_to(datagram.to); };
   works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
@@ -720,8 +720,8 @@ TEST(RealFallbacks, TheKeptFramesOfAFailureThatLastsGoBeforeThoseOfOneThatIsOver
 TEST(RealStages, ATurnWhoseProcessHasGoneMustEndWithinItsOwnSlots) {
   Works works;
   works.carriers.answer = [](const auto&) { return Carriers::Answer{100}; };
-  works.admit(attached());
-  const Way other = attached({.id = 2, .generation = 2, .chain = "d"});
+  works.admit(in_booked_slots(attached()));
+  const Way other = in_booked_slots(attached({.id = 2, .generation = 2, .chain = "d"}));
   works.admit(other, changed(other.install(0), [](Grant& grant, Spec&) {
                 for (const int link : {0, 1, 3, 4}) ++grant.hops[link].runs.front().first;
               }));
@@ -820,8 +820,8 @@ TEST(LargeMessages, FitTheirSlotsWithAllTheirHeadersEvenAtOneFrameInEach) {
   Works works;
   works.rig.plant_offset += std::int64_t{1'800'000'000} * kSecond;
   works.rig.run(kSecond);
-  const Way way =
-      attached({.id = 1'000'000'000, .bytes = kFrames * (kFramePayload - kPacketHeaders), .deadline_us = 3 * kPeriod});
+  const Way way = in_booked_slots(
+      attached({.id = 1'000'000'000, .bytes = kFrames * (kFramePayload - kPacketHeaders), .deadline_us = 3 * kPeriod}));
   works.admit(way, changed(way.install(0), [](Grant& grant, Spec&) {
                 grant.books_headers = true;
                 grant.hops[0].runs = {{0, 16, 1'500}};

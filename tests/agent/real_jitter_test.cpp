@@ -20,7 +20,7 @@ constexpr Micros kSlot = 125;
 // The link into the edge node is late. The stage has a second chance 0.5 ms after its first.
 TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
   Works works;
-  works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
+  works.admit(attached(), changed(in_booked_slots(attached()).install(0), [](Grant& grant, Spec&) {
                 grant.hops[2].runs.push_back({20, 1, 1});
               }));
   for (const auto& [delay_us, slot] : {std::pair(900, 16), {1'200, 20}, {1'600, 0}}) {

@@ -22,6 +22,12 @@ inline Way attached(Way way = {}) {
   return way;
 }
 
+// For tests of what happens in the booked slots themselves. A protected chain's frames never go early.
+inline Way in_booked_slots(Way way) {
+  way.protection = Protection::edge;
+  return way;
+}
+
 inline protocol::Install changed(protocol::Install install, const std::function<void(Grant&, Spec&)>& change) {
   Grant grant = *install.holding.grant;
   Spec spec = *install.holding.spec;

@@ -38,6 +38,7 @@ add_test(NAME simulation.promises
                  "seats beside another frame" "timed changes made" "chains admitted again by themselves"
                  "moves that healed a chain" "revocations held against the order of room"
                  "frames of attached sources accounted for" "batches of attached frames" "lines stopped"
+                 "early calls held against their bookings"
                  "deaths of a program with a frame in hand" "changed programs that had answered before their commit"
                  "changes that failed" "changes that failed, with several chains" "changes that were cancelled"
                  "changes that were superseded" "changes that were not ready for their time"

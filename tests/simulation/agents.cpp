@@ -92,6 +92,7 @@ void Agents::start(Host& host) {
   host.machine =
       std::make_unique<Machine>(world_, host.process, programs, host.node, plant_->nodes()[host.node].lanes, send);
   if (plant_->has_segments()) host.machine->on_sent = std::ref(on_parcel);
+  host.machine->on_call = [this, node = host.node](const Machine::Called& call) { on_call(node, call); };
   for (const auto& [program, state] : programs.all()) {
     if (may_run_on(*plant_, plant_->home(*plant_->find_node(program.node)), host.node))
       host.machine->on_program(program);

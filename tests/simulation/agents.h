@@ -70,6 +70,7 @@ class Agents {
 
   Programs programs;
   std::function<void(const Machine::Sent&)> on_parcel = [](const Machine::Sent&) {};  // only in a plant with segments
+  std::function<void(NodeIndex, const Machine::Called&)> on_call = [](NodeIndex, const Machine::Called&) {};
 
  private:
   void turn(std::size_t number);

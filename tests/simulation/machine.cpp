@@ -138,6 +138,7 @@ void Machine::call(const Program& program, attachment::Turn turn) {
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
                     : is_source                                                  ? now + run_time
                                                                                  : take_lane(crew, run_time, latest);
+  if (on_call && !is_source && at <= latest) on_call({program.name, batch, now, run_time});
   for (const attachment::Turn& each : batch) {
     if (world_.traces_frames && !is_source) {
       world_.trace("stage {} on {} is called for {} of {}: it needs {} us, and has {}", program.name, program.node,

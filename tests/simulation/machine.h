@@ -25,6 +25,14 @@ class Machine final : private carrier::Host, private carrier::Network {
     Micros at = 0;  // by the host's clock
   };
 
+  // A stage's process gets these frames, and will keep to its declared time.
+  struct Called {
+    std::string program;
+    std::span<const attachment::Turn> turns;
+    Micros at = 0;  // by the host's clock
+    Micros run_time = 0;
+  };
+
   Machine(World& world, Process& process, Programs& programs, NodeIndex node, std::int32_t lanes, Send send);
   ~Machine() = default;
   Machine(const Machine&) = delete;
@@ -37,6 +45,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   [[nodiscard]] carrier::Report take_report();
 
   std::function<void(const Sent&)> on_sent;
+  std::function<void(const Called&)> on_call;
 
  private:
   struct Crew {

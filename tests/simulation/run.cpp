@@ -7,6 +7,7 @@
 #include "ledger/drained_hosts.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
+#include "simulation/booked_times.h"
 #include "simulation/change_rules.h"
 #include "simulation/contest.h"
 #include "simulation/delivery_reader.h"
@@ -305,6 +306,7 @@ class Run {
   Breakdowns breakdowns_{world_, mix_, record_, controllers_, agents_};
   Outages outages_{world_, mix_, record_, agents_, breakdowns_};
   MarkedFrames marked_frames_{world_, record_, agents_};
+  BookedTimes booked_times_{world_, record_, agents_, breakdowns_};
   ChangeRules change_rules_{world_, record_, agents_.programs, breakdowns_};
   RepairRules repair_rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};

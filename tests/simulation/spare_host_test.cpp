@@ -107,7 +107,10 @@ TEST_F(SpareHost, IsNotNeededWhileOnlyTheControllersAreLost) {
   for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
   const std::size_t before = plant.agents.programs.log_of("c").heard.size();
   EXPECT_EQ(plant.hears("c", 30 * kSecond), Script::Words{"m"});
-  EXPECT_EQ(plant.agents.programs.log_of("c").heard.size() - before, 30 * kSecond / spec.period_us);
+  // Results come sooner as the pacers allow, so the sink may have gained a few cycles.
+  const auto& heard = plant.agents.programs.log_of("c").heard;
+  EXPECT_GE(heard.size() - before, 30 * kSecond / spec.period_us);
+  EXPECT_EQ(heard.size() - before, (heard.back().instance_us - heard[before - 1].instance_us) / spec.period_us);
 }
 
 }  // namespace

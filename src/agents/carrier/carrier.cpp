@@ -105,6 +105,7 @@ class Carrier::Parts {
                             overload_, exits_,  witnessing_, calls_,      outlets_};
   Dispatcher dispatcher_{shared_};
   dataplane::Forwarder<Message>& forwarder_ = dispatcher_.forwarder();
+  EarlyStarts& early_starts_ = dispatcher_.early_starts();
   Arrivals arrivals_{shared_, dispatcher_, traffic_, host_, network_};
 };
 
@@ -128,6 +129,7 @@ void Carrier::Parts::take(const SetClock& clock) {
   has_served_ |= clock.serving;
   if (!clock.stepped) return;
   agenda_.clear();
+  early_starts_.clear();
   exits_.restart();
   arrivals_.restart();
   calls_.clear();
@@ -155,7 +157,10 @@ void Carrier::Parts::take(const protocol::Install& install) {
   const GrantId grant = install.holding.id;
   const Flow* known = table_.flows.find(grant);
   // After a backup has been restored, the id may come again with another path.
-  if (known != nullptr && known->removed()) agenda_.cancel_departures(grant);
+  if (known != nullptr && known->removed()) {
+    agenda_.cancel_departures(grant);
+    early_starts_.forget(grant);
+  }
   const std::optional<protocol::HoldingView> ending = in_its_own_life(known, install.holding);
   table_.flows.install(install, -kNever, now_);
   Flow& flow = *table_.flows.find(grant);
@@ -266,6 +271,9 @@ void Carrier::Parts::on_programs(attachment::Events events, Micros now) {
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));
   calls_.start_waiting(now_);
+  if (!events.done.empty() || !events.overruns.empty()) early_starts_.look_again();
+  // The next batch goes before the results of the last, since the lane stands still meanwhile.
+  dispatcher_.start_early();
   dispatcher_.take_answers();
 }
 
@@ -274,6 +282,10 @@ bool Carrier::Parts::step(Micros now) {
   stints_.report(report_);
   if (!agenda_.has_due()) {
     calls_.start_waiting(now_);
+    if (dispatcher_.start_early()) {
+      dispatcher_.take_answers();
+      return true;
+    }
     // Only now, since a result that was among the tasks beats the news that there is none.
     outlets_.poll(now_);
     witness_.answer(now_, report_.testimonies);
@@ -295,7 +307,8 @@ bool Carrier::Parts::step(Micros now) {
 }
 
 Micros Carrier::Parts::next_step() const {
-  const Micros at_us = std::min({agenda_.next_us(), outlets_.next_poll(), calls_.next_start()});
+  const Micros at_us =
+      std::min({agenda_.next_us(), outlets_.next_poll(), calls_.next_start(), early_starts_.next_look()});
   return std::min({at_us == kNever ? kNever : at_us - table_.clock.offset_us, stints_.next_look(),
                    outlets_.next_question_local(), witness_.next_answer_local()});
 }
@@ -311,6 +324,7 @@ void Carrier::Parts::sweep() {
   forwarder_.sweep(now_);
   arrivals_.sweep();
   calls_.sweep(now_.plant);
+  early_starts_.sweep();
   exits_.sweep();
   overload_.sweep();
 }

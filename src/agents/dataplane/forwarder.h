@@ -87,6 +87,14 @@ class Forwarder {
     return Passage::dropped;
   }
 
+  // The same for a real frame that starts before its slots, in room that its driver has found.
+  Passage take_free_room(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
+    if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
+    if (!host_is_late && held.due_us <= flow.until_us) return Passage::own;
+    frame.fate = host_is_late ? protocol::Fate::host_lag : protocol::Fate::no_grant;
+    return Passage::dropped;
+  }
+
   // A real frame takes its inputs from these.
   Joins<Message>& joins() { return joins_; }
   ReserveArbiter& arbiter() { return arbiter_; }

@@ -33,11 +33,26 @@ struct Arrive {
 
 // A message waits for its slots.
 struct Depart {
+  enum Start : std::uint8_t {
+    booked,
+    undecided,  // it waits for its release, and may then go early
+    early,      // `pieces` has the new times, and on a link so has `held`
+    ticket,     // the message itself waits among the EarlyStarts
+  };
+  // Frames that go early to a stage together.
+  struct Batch {
+    std::size_t frames = 0;
+    Micros until_us = 0;
+  };
+
   Message message;
   Flow::Held held;
   Pieces pieces;
   Micros until_us = 0;  // after which it is of no use to the next hop
   std::size_t stood_back = 0;
+  Start start = booked;
+  Micros early_us = 0;  // on a segment or a lane, how long before its booked start
+  Batch batch;
 };
 
 // A message has its slots on a link to another agent, and some of it has yet to leave.

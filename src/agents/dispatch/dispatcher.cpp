@@ -73,9 +73,11 @@ void Dispatcher::cross(const Flow& flow, Message message, Micros at_us) {
   if (message.is_alive()) {
     const Link& link = flow.places[frame.hop].entry->link;
     const Micros planned_us = frame.release_us + frame.age_us + link.delay_us + flow.legs[frame.hop - 1].queue_us;
+    // A link is judged as if the frame had left at its booked time, so that an early start cannot hide a bad one.
+    const Micros as_booked_us = at_us + sent_early_by(flow, frame, table_.slot_us());
     report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
                               simulator::draw_jitter(table_.fabric.jitter(link.jitter), kMaxMiss),
-                              at_us > last_chance(flow, frame, frame.hop, table_.slot_us())});
+                              as_booked_us > last_chance(flow, frame, frame.hop, table_.slot_us())});
     if (now_.plant > deadline_of(flow, message.label)) message.drop(Fate::jitter);
   }
   if (!message.is_alive()) drop_notes_.note_arrived(flow, message, at_us, now_);
@@ -93,6 +95,7 @@ void Dispatcher::run(Arrive task) {
   if (is_state_return(*flow, label.frame.hop)) return;
   for (const std::uint32_t hop : flow->places[label.frame.hop].next) {
     const Frame frame = dataplane::on_hop(label.frame, hop);
+    if (flow->legs[hop].inputs > 1) early_.look_again();
     if (flow->legs[hop].inputs > 1 && forwarder_.joins().waits(frame))
       agenda_.add(dataplane::turn_of(*flow, frame, table_.slot_us()).until_us,
                   GiveUp{{frame, label.taken_us, 0, Content::no_frame}});
@@ -117,26 +120,61 @@ void Dispatcher::hold(Flow& flow, Message message, const Flow::Held& held) {
   if (const Flow::Leg& leg = flow.legs[held.frame.hop]; leg.is_paced && leg.port->twin == nullptr)
     task.until_us = exits_.last_packet_by(flow, held.frame, task.until_us);
   exits_.claim(flow, held.frame);
+  schedule(flow, std::move(task));
+}
+
+void Dispatcher::schedule(const Flow& flow, Depart task) {
+  task.start = Depart::booked;
+  if (early_.may_advance(flow, task)) {
+    if (const Micros release_us = task.held.frame.release_us; now_.plant < release_us) {
+      task.start = Depart::undecided;
+      return agenda_.add(release_us, std::move(task));
+    }
+    early_.advance(flow, task);
+  }
   const Micros at_us = task.pieces.front().at_us;
   agenda_.add(at_us, std::move(task));
 }
 
+bool Dispatcher::start_early() {
+  if (agenda_.has_due()) return false;
+  bool has_started = false;
+  for (std::vector<Depart> batch; !(batch = early_.take_batch(forwarder_.joins())).empty(); has_started = true) {
+    for (Depart& task : batch) run(std::move(task));
+    calls_.start_batches(now_);
+  }
+  return has_started;
+}
+
 void Dispatcher::run(Depart task) {
-  Frame& frame = task.message.label.frame;
-  Flow* flow = table_.flow_at_hop(frame);
+  std::optional<Depart> own = task.start == Depart::ticket ? early_.redeem(task.held.frame) : std::move(task);
+  Flow* flow = own ? table_.flow_at_hop(own->held.frame) : nullptr;
   if (flow == nullptr) return;
-  const Flow::Leg& leg = flow->legs[frame.hop];
+  own->start == Depart::undecided ? schedule(*flow, std::move(*own)) : depart(*flow, std::move(*own));
+}
+
+void Dispatcher::depart(Flow& flow, Depart task) {
+  const Flow::Leg& leg = flow.legs[task.held.frame.hop];
   // Grants that share a join get one turn, with the inputs of the first. So each stands back once for each that it
   // lacks.
-  if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(*flow, task.held.frame, forwarder_.joins()))
+  if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
   const bool host_is_late = is_late(task.until_us);
-  if (drop_if_unwanted(*flow, task.message)) return pass_news(*flow, std::move(task.message));
-  const Passage passage = forwarder_.take_slots(*flow, task.held, host_is_late, frame);
+  if (drop_if_unwanted(flow, task.message)) return pass_news(flow, std::move(task.message));
+  const Passage passage = take_slots(flow, task, host_is_late);
   if (passage == Passage::repeated) return;
-  if (passage == Passage::dropped) return pass_news(*flow, std::move(task.message));
-  if (leg.is_link) return start_on_link(*flow, std::move(task), passage == Passage::own);
-  start_in_stage(*flow, std::move(task));
+  if (passage == Passage::dropped) return pass_news(flow, std::move(task.message));
+  if (leg.is_link) return start_on_link(flow, std::move(task), passage == Passage::own);
+  start_in_stage(flow, std::move(task));
+}
+
+Passage Dispatcher::take_slots(Flow& flow, Depart& task, bool host_is_late) {
+  Frame& frame = task.message.label.frame;
+  if (task.start == Depart::early) return forwarder_.take_free_room(flow, task.held, host_is_late, frame);
+  if (!early_.is_room_still_taken(flow, task)) return forwarder_.take_slots(flow, task.held, host_is_late, frame);
+  // A grant counts as running once a word has passed it, so none may pass before all its slots are its own.
+  frame.fate = Fate::no_grant;
+  return Passage::dropped;
 }
 
 // Whether this thread has come too late for a message, which the shedder then hears.
@@ -164,16 +202,20 @@ void Dispatcher::start_in_stage(const Flow& flow, Depart task) {
   const Frame& frame = task.held.frame;
   const Flow::Leg& leg = flow.legs[frame.hop];
   // A leap slot within a batch must not part a frame from those that it was booked with.
-  const Micros start_us = task.pieces.front().at_us;
+  const Micros start_us = task.pieces.front().at_us + task.early_us;
   const Micros due_us = leg.seat != nullptr ? start_us + leg.work * table_.slot_us() : task.held.due_us;
-  const Calls::Window window{start_us, due_us, task.until_us,
-                             last_chance_for_all(flow, frame, frame.hop + 1, table_.slot_us())};
+  Calls::Window window{start_us, due_us, task.until_us,
+                       last_chance_for_all(flow, frame, frame.hop + 1, table_.slot_us())};
+  if (task.batch.frames > 0) window = window.brought_forward(now_.plant, task.batch.until_us, task.batch.frames);
+  window.would_only_harm = task.start == Depart::booked && early_.would_only_harm(flow, task);
+  early_.give_back(flow, frame);
   calls_.call_stage(flow, std::move(task.message), forwarder_.joins().take(frame), window, now_);
 }
 
 void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
   const Port& port = *flow.legs[task.held.frame.hop].port;
   if (port.twin != nullptr) {
+    note_sent(flow, task.held.frame);
     if (injector_.is_lost_on(port)) return;
     ++report_.counters.messages_sent;
     Message beyond{label_beyond(flow, task, table_.slot_us()), std::move(task.message.payload), task.message.lineage};
@@ -189,16 +231,22 @@ void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
 void Dispatcher::run(SendMore task) {
   Flow* flow = table_.flow_at_hop(task.held.frame);
   if (flow == nullptr) return;
-  if (is_late(task.send.until_us)) return give_up(*flow, std::move(task));
-  send(*flow, std::move(task));
+  if (!is_late(task.send.until_us)) return send(*flow, std::move(task));
+  note_sent(*flow, task.held.frame);
+  give_up(*flow, std::move(task));
 }
 
 void Dispatcher::send(Flow& flow, SendMore task) {
   const auto [kind, next_us] = exits_.advance(flow, task);
   if (kind == Sender::Progress::waits) return agenda_.add(next_us, std::move(task));
+  note_sent(flow, task.held.frame);
   if (kind == Sender::Progress::sent) return;
   shedder_.note_loss(Shedder::timers, now_.local);
   give_up(flow, std::move(task));
+}
+
+void Dispatcher::note_sent(const Flow& flow, const Frame& frame) {
+  if (std::optional<Depart> next = early_.note_sent(flow, frame)) schedule(flow, std::move(*next));
 }
 
 void Dispatcher::give_up(Flow& flow, SendMore task) {
@@ -214,8 +262,10 @@ void Dispatcher::note_late(const Flow& flow, Message& message, std::uint32_t pla
 void Dispatcher::pass_news(Flow& flow, Message message) {
   message.payload = {};
   drop_notes_.note_unserved(flow, message, now_);
+  const Frame frame = message.label.frame;
   const Flow::Leg& leg = flow.legs[message.label.frame.hop++];
   if (leg.node == nullptr) return;
+  if (std::optional<Depart> next = early_.note_news(flow, frame)) schedule(flow, std::move(*next));
   if (leg.is_link && injector_.is_lost_on(*leg.port)) return;
   if (leg.is_link && leg.port->twin == nullptr) return exits_.transmit_news(*leg.port, message);
   agenda_.add(now_.plant, Arrive{std::move(message), now_.plant});

@@ -2,6 +2,7 @@
 
 #include "dataplane/forwarder.h"
 #include "dispatch/agenda.h"
+#include "dispatch/early_starts.h"
 #include "dispatch/exits.h"
 #include "dispatch/injector.h"
 #include "dispatch/overload.h"
@@ -18,8 +19,9 @@ namespace hollowmere::carrier {
 //   Arrive ──► place in the budget ──► Depart ──► link: SendMore ──► next agent: cross ──► Arrive ── … ──► sink
 //                                             └─► stage: call ──► take_answers ──► Arrive
 //
-// A message takes the first chance that begins after it is really there. A timer that fires late makes it late for
-// the next hop, which is the jitter that the plant's profiles must cover.
+// A message has a right to the first chance that begins after it is really there, and goes sooner where EarlyStarts
+// finds room. A timer that fires late makes it late for the next hop, which is the jitter that the plant's profiles
+// must cover.
 class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
  public:
   struct Parts {
@@ -46,8 +48,11 @@ class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
   void cross(const Flow& flow, Message message, Micros at_us);
   // Sends on what sources and stages have answered.
   void take_answers();
+  // Gives waiting frames to the lanes that are free, unless a task is due. Returns whether there were any.
+  bool start_early();
 
   [[nodiscard]] dataplane::Forwarder<Message>& forwarder() { return forwarder_; }
+  [[nodiscard]] EarlyStarts& early_starts() { return early_; }
 
  private:
   void hold(Flow& flow, Message message, const Flow::Held& held) override;
@@ -55,6 +60,10 @@ class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
   void deliver(Flow& flow, Message message, const Moment& now) override;
   void note_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) override;
 
+  void schedule(const Flow& flow, Depart task);
+  void depart(Flow& flow, Depart task);
+  dataplane::Passage take_slots(Flow& flow, Depart& task, bool host_is_late);
+  void note_sent(const Flow& flow, const protocol::Frame& frame);
   bool is_late(Micros until_us);
   bool drop_if_unwanted(const Flow& flow, Message& message);
   void start_in_stage(const Flow& flow, Depart task);
@@ -75,6 +84,7 @@ class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
   Calls& calls_;
   Outlets& outlets_;
   dataplane::Forwarder<Message> forwarder_;
+  EarlyStarts early_{table_, calls_};
 };
 
 }  // namespace hollowmere::carrier

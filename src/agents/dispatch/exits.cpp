@@ -14,23 +14,24 @@ using protocol::Frame;
 Label label_beyond(const Flow& flow, const Depart& task, Micros slot_us) {
   const Frame& frame = task.held.frame;
   // A sender that paces may use all of its run.
-  const Micros sent_by_us =
-      flow.legs[frame.hop].is_paced ? dataplane::turn_of(flow, frame, slot_us).until_us : task.held.due_us;
+  const Micros sent_by_us = flow.legs[frame.hop].is_paced
+                                ? dataplane::turn_of(flow, frame, slot_us).until_us - task.early_us
+                                : task.held.due_us;
   Label label = task.message.label;
   label.frame.age_us = sent_by_us - frame.release_us;
   ++label.frame.hop;
   return label;
 }
 
-SegmentPace Exits::pace_of(const Flow::Leg& segment) const {
-  return {segment.runs.front().amount, table_.slot_us(), send_window_us(segment.node->spec),
-          std::min<std::int64_t>(segment.work, table_.fabric.packets().mtu + kFrameOverhead)};
+SegmentPace pace_of(const Flow::Leg& segment, const Table& table) {
+  return {segment.runs.front().amount, table.slot_us(), send_window_us(segment.node->spec),
+          std::min<std::int64_t>(segment.work, table.fabric.packets().mtu + kFrameOverhead)};
 }
 
 // The proof gives a message up when its run ends. But queues are seldom as long as the proof allows for, so it may go
 // on for as long as that can be of use, and still leaves the pacer rested for the next message.
 Micros Exits::last_packet_by(const Flow& flow, const Frame& frame, Micros useful_until_us) const {
-  const SegmentPace pace = pace_of(flow.legs[frame.hop]);
+  const SegmentPace pace = pace_of(flow.legs[frame.hop], table_);
   const dataplane::Turn run = dataplane::turn_of(flow, frame, table_.slot_us());
   const Micros rest_us = pace.micros_for(pace.full_packet);
   const Micros next_run_us = run.from_us + flow.period_us - table_.slot_us();  // a rate's cycles differ by a slot
@@ -86,7 +87,7 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
             .pieces = std::move(task.pieces),
             .until_us = task.until_us};
   send.head.size = task.message.payload.size();
-  if (leg.is_paced) send.pacing = {pacer_of(flow, hop), pace_of(leg)};
+  if (leg.is_paced) send.pacing = {pacer_of(flow, hop), pace_of(leg, table_)};
   if (const std::optional<Frame> earlier = share_crossing(flow, task, has_own_slots)) {
     send.head.same_as = earlier->grant;
     send.head.same_hop = earlier->hop + 1;

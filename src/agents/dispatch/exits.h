@@ -50,7 +50,6 @@ class Exits {
     Content content = Content::frame;
   };
 
-  [[nodiscard]] SegmentPace pace_of(const Flow::Leg& segment) const;
   [[nodiscard]] bool may_mark(const Flow& flow, const dataplane::Port& way) const;
   // `queue` is for a reserved parcel.
   [[nodiscard]] Exit exit_of(const dataplane::Port& port, Class kind, QueueClass queue = QueueClass::large) const;
@@ -65,6 +64,8 @@ class Exits {
   PacerClaims claims_;
   std::deque<Crossing> crossings_;  // recent ones, in slots that a sibling may share
 };
+
+SegmentPace pace_of(const Flow::Leg& segment, const Table& table);
 
 // The label with which a message reaches the far end of the link that it is held for.
 Label label_beyond(const Flow& flow, const Depart& task, Micros slot_us);

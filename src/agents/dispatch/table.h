@@ -32,6 +32,10 @@ struct Table {
   dataplane::Flows flows{fabric, nullptr};
 };
 
+inline const Stage& stage_of_hop(const Flow& flow, std::size_t hop) {
+  return flow.holding.spec->stages[stage_of(flow.places[hop + 1].message)];
+}
+
 // Whether there is such a port, and that neighbour is at its far end.
 inline bool leads_to(const dataplane::Port* port, std::string_view neighbour) {
   return port != nullptr && port->channel != nullptr && port->channel->address() == neighbour;

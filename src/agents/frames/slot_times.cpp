@@ -13,7 +13,12 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
   const auto start_of = [&](std::int64_t slot) { return slots.in_plant_time(slot) * slot_us - leg.node->skew_us; };
   if (!leg.is_link) return {{start_of(held.done - leg.work)}};
   if (leg.is_paced) return {{start_of(leg.runs.front().first), payload_bytes}};
+  return pieces_in(flow, held.frame.hop, leg.runs, held.ready, payload_bytes, start_of);
+}
 
+Pieces pieces_in(const Flow& flow, std::size_t hop, std::span<const Run> runs, std::int64_t ready,
+                 std::size_t payload_bytes, absl::FunctionRef<Micros(std::int64_t)> start_of) {
+  const Flow::Leg& leg = flow.legs[hop];
   constexpr std::int64_t kMostOnWire = wire_bytes(kMostParcelPayload);
   const std::int64_t in_a_frame = kFramePayload - (flow.grant().books_headers ? kPacketHeaders : 0);
   Pieces pieces;
@@ -24,7 +29,7 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
     const std::size_t end = on_wire >= leg.work ? payload_bytes : std::min(payload_bytes, in_whole_frames);
     if (pieces.empty() || end > pieces.back().end) pieces.push_back({start_of(slot), end});
   };
-  simulator::send(leg.runs, held.ready, leg.work, framing_of(flow, leg),
+  simulator::send(runs, ready, leg.work, framing_of(flow, leg),
                   [&](std::int64_t slot, std::int64_t bytes, std::int64_t amount) {
                     for (std::int64_t first = 0; first < bytes; first += kMostOnWire)
                       add(slot + first / amount, std::min(bytes - first, kMostOnWire));
@@ -33,6 +38,18 @@ Pieces pieces_of(const Flow& flow, const Flow::Held& held, std::size_t payload_b
   // Within the process nothing is copied, so only the last one matters.
   if (leg.port->twin != nullptr) return {pieces.back()};
   return pieces;
+}
+
+Micros sent_early_by(const Flow& flow, const protocol::Frame& frame, Micros slot_us) {
+  const Flow::Leg& leg = flow.legs[frame.hop - 1];
+  const std::span<const Run> runs = flow.grant().hops[frame.hop - 1].runs;
+  if (runs.empty()) return 0;
+  const simulator::Framing framing{flow.places[frame.hop].entry->link.slot_bytes, flow.frame_bytes};
+  const std::optional<std::int64_t> done = leg.is_paced ? std::int64_t{runs.front().first} + runs.front().count
+                                                        : simulator::send(runs, 0, leg.work, framing);
+  if (!done) return 0;
+  const Micros booked_us = dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(*done) * slot_us;
+  return std::max<Micros>(0, booked_us - frame.release_us - frame.age_us);
 }
 
 std::size_t place_of_program(const Flow& flow, std::size_t source) {

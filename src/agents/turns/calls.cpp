@@ -204,8 +204,10 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
                        const Moment& now) {
   const std::uint32_t hop = message.label.frame.hop;
   const attachment::Program program = stage_on(flow, hop);
-  shortage_.note_use(program, message.label.frame.grant,
-                     {window.start_us, window.due_us, flow.period_us, Cycles(flow).length_us()}, now.plant);
+  shortage_.note_use(
+      program, message.label.frame.grant,
+      {window.start_us + window.early_us, window.due_us + window.early_us, flow.period_us, Cycles(flow).length_us()},
+      now.plant);
   if (flow.legs[hop].inputs <= 1) {
     const auto leads_here = [&](const Flow::Place& place) { return std::ranges::count(place.next, hop) > 0; };
     inputs.emplace_back(message).label.frame.hop = std::ranges::find_if(flow.places, leads_here) - flow.places.begin();
@@ -356,10 +358,12 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
     Call& call = calls_.at(tags_);
     if (quarantine_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
         slow_frames_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
-        shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant))
+        (window.frames == 0 &&
+         shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant)))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
-    if (may_hang_too_many(call, now)) return on_done({.tag = tags_, .cause = Cause::overran}, now);
+    if (may_hang_too_many(call, now) || (window.would_only_harm && conduct_.withholds(call.job(), now.plant)))
+      return on_done({.tag = tags_, .cause = Cause::overran}, now);
     call.finds_it_sick = track_record_.is_sick(program, now.plant) && !flow.holding.is_repair &&
                          !track_record_.are_proven(program, call.frames());
   }
@@ -380,6 +384,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   lanes_[key.node].set_count(flow.places[place].node->spec.lanes);
   Seating seating{program, window.start_us, window.due_us};
   if (const Seat* seat = flow.legs[frame.hop].seat) seating.lengths.assign(seat->lengths.begin(), seat->lengths.end());
+  if (window.frames > 0) seating.lengths.assign(window.frames, 1);
   seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : queue(seating, {&turn, 1}, now);
 }
 
@@ -444,8 +449,12 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
   const auto batch = std::make_shared<Batch>(Batch{.allowed_us = seating.due_us - now.plant,
                                                    .due_us = seating.start_us + own_us,
                                                    .first_tag = turns.front().tag,
-                                                   .open = turns.size()});
-  lanes_[calls_.at(batch->first_tag).key.node].take(batch->first_tag, now.plant + own_us);
+                                                   .open = turns.size(),
+                                                   .own_us = own_us});
+  const NodeIndex node = calls_.at(batch->first_tag).key.node;
+  lanes_[node].take(batch->first_tag, now.plant + own_us);
+  std::erase_if(running_, [&](const Running& one) { return !one.batch->is_at_work(now.plant); });
+  running_.push_back({node, {seating.program.name, now.plant + own_us}, batch});
   Crew& crew = crews_[seating.program];
   auto& busy = crew.busy;
   if (turns.size() == 1) crew.lone_calls.push_back(batch->first_tag);
@@ -479,6 +488,32 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
     turn.frames_after = turns.size() - batch->run_times.size();
     host_.call(seating.program, std::move(turn));
   }
+}
+
+bool Calls::waits_for_a_lane(NodeIndex node) const {
+  const auto is_here = [&](const std::vector<attachment::Turn>& turns) {
+    return calls_.at(turns.front().tag).key.node == node;
+  };
+  return std::ranges::any_of(waiting_, is_here, &Waiting::turns) ||
+         std::ranges::any_of(seated_, [&](const auto& one) { return is_here(one.second); });
+}
+
+std::vector<Work> Calls::at_work_on(NodeIndex node, const Moment& now) const {
+  std::vector<Work> all;
+  for (const Running& one : running_) {
+    if (one.node == node && one.batch->is_at_work(now.plant)) all.push_back(one.work);
+  }
+  return all;
+}
+
+std::size_t Calls::processes_of(const attachment::Program& program) const {
+  const auto crew = crews_.find(program);
+  return crew == crews_.end() ? SIZE_MAX : crew->second.processes;
+}
+
+bool Calls::is_on_probation(const Flow& flow, std::size_t hop) const {
+  const auto [chain, node, stage] = job_on(flow, hop);
+  return quarantine_.is_on_probation(stage_on(flow, hop), {chain, flow.holding.generation, stage});
 }
 
 // With no slack after a job every call is a little late, so that alone cannot excuse a program which is known to be
@@ -521,6 +556,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
   call.grip = done.is_at_work && !done.is_unread ? Grip::overdue : Grip::none;
   if (done.is_at_work) {
+    if (call.batch) call.batch->overdue_until_us = now.plant + kAwaitOverrun;
     Slowness& slow = slow_jobs_.try_emplace(call.job(), Slowness{call.called_us + call.owed_us()}).first->second;
     slow.until_us = now.plant + kAwaitOverrun + call.between_frames_us();
     if (call.batch && call.batch->is_proven && call.fate == Fate::overran)
@@ -555,6 +591,7 @@ void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
   if (found == calls_.end()) return;
   Call& call = found->second;
   call.grip = Grip::none;
+  if (call.batch) call.batch->overdue_until_us = -kNever;
   if (call.is_stuck) report_.casualties.push_back({call.program, call.key.chain, call.key.stage, Casualty::answered});
   if (call.is_on_probation) quarantine_.note_answer(call.program, call.frames());
   Observation& seen = report_.observations.emplace_back(call.subject);
@@ -637,6 +674,7 @@ void Calls::note_use_of_process(const Call& call, const attachment::Done& done, 
 
 void Calls::note_run_time(const Call& call, Duration run_time) {
   if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
+  if (call.batch) conduct_.note(call.job(), micros(run_time) - call.batch->own_us, call.is_alone(), call.called_us);
   if (micros(run_time) <= call.owed_us() || call.fate == Fate::on_time) {
     slow_frames_.note_in_time(call.program, call.frames(), call.between_frames_us());
   } else {
@@ -660,6 +698,7 @@ void Calls::sweep(Micros now_plant) {
   quarantine_.sweep(now_plant);
   track_record_.sweep(now_plant);
   slow_frames_.sweep(now_plant);
+  conduct_.sweep(now_plant);
   shortage_.sweep(now_plant);
   absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
   absl::erase_if(last_turns_,
@@ -680,6 +719,8 @@ void Calls::clear() {
   quarantine_.clear();
   track_record_.clear();
   slow_frames_.clear();
+  conduct_.clear();
+  running_.clear();
   shortage_.clear();
   for (auto& [program, crew] : crews_) crew = {crew.processes};
   answered_.clear();

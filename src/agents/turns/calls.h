@@ -13,6 +13,7 @@
 #include "frames/instance.h"
 #include "frames/message.h"
 #include "frames/orders.h"
+#include "turns/conduct.h"
 #include "turns/lanes.h"
 #include "turns/process_shortage.h"
 #include "turns/quarantine.h"
@@ -32,6 +33,17 @@ class Calls {
     Micros due_us = 0;           // the end of a stage's slots
     Micros finish_us = 0;        // a later answer is of no use
     Micros for_all_us = kNever;  // a later answer misses some branch of a graph
+    // These two are for a call in free room.
+    Micros early_us = 0;           // how long before its booked start
+    std::size_t frames = 0;        // of its batch, which takes all of this window
+    bool would_only_harm = false;  // see EarlyStarts
+
+    // An answer is of use for as long as before, but the program is judged by the time that its booking allows it.
+    [[nodiscard]] Window brought_forward(Micros from_us, Micros until_us, std::size_t batch) const {
+      const Micros longer_us = std::max<Micros>(0, (until_us - from_us) - (due_us - start_us));
+      const Micros allowed_us = std::min(finish_us, for_all_us) - start_us + longer_us;
+      return {from_us, until_us, finish_us, from_us + allowed_us, start_us - from_us, batch};
+    }
   };
 
   Calls(Host& host, const Timing& timing, Report& report, Witness& witness)
@@ -52,6 +64,15 @@ class Calls {
   // after a turn has ended, and at the plant time `next_start`.
   void start_waiting(const Moment& now);
   [[nodiscard]] Micros next_start() const { return next_start_us_; }
+
+  // Whether a batch waits whose slots have begun.
+  [[nodiscard]] bool waits_for_a_lane(NodeIndex node) const;
+  // The batches that have not been answered, also those whose turns are over.
+  [[nodiscard]] std::vector<Work> at_work_on(NodeIndex node, const Moment& now) const;
+  [[nodiscard]] std::size_t processes_of(const attachment::Program& program) const;
+  // Of the flow's frames at the stage on that hop (Quarantine).
+  [[nodiscard]] bool is_on_probation(const Flow& flow, std::size_t hop) const;
+  [[nodiscard]] const Conduct& conduct() const { return conduct_; }
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun, const Moment& now);
@@ -93,6 +114,10 @@ class Calls {
     std::int32_t priority = 0;      // the highest of its chains
     absl::InlinedVector<GrantId, 1> grants;
     absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
+    Micros own_us = 0;                          // its declared time
+    Micros overdue_until_us = -kNever;          // its turns are over, but a process is taken to have them until then
+
+    [[nodiscard]] bool is_at_work(Micros now_us) const { return open > 0 || now_us <= overdue_until_us; }
   };
 
   // Of a stage's program.
@@ -120,7 +145,11 @@ class Calls {
     Micros latest_start_us = kNever;
   };
 
-  using Job = std::tuple<ChainKey, NodeIndex, std::uint8_t>;  // with the stage, as in Key
+  struct Running {
+    NodeIndex node = 0;
+    Work work;
+    std::shared_ptr<const Batch> batch;
+  };
 
   // A job's last turn has taken its program more time than it is owed, or will have unless it answers.
   struct Slowness {
@@ -204,10 +233,12 @@ class Calls {
   absl::btree_map<attachment::Program, Crew> crews_;
   absl::flat_hash_map<NodeIndex, Lanes> lanes_;
   std::vector<Waiting> waiting_;  // oldest first
+  std::vector<Running> running_;
   Micros next_start_us_ = kNever;
   Quarantine quarantine_;
   TrackRecord track_record_;
   SlowFrames slow_frames_;
+  Conduct conduct_;
   ProcessShortage shortage_;
   std::vector<Answered> answered_;
 };

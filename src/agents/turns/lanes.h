@@ -3,11 +3,18 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "base/time.h"
 
 namespace hollowmere::carrier {
+
+// A call that has a lane and a process.
+struct Work {
+  std::string program;
+  Micros until_us = 0;  // by its declared time, in plant time
+};
 
 // The jobs that are at work on one node's lanes. A job that was started late is still there when the next one's slots
 // begin. One that overruns its booked time does not count any more, since nobody should wait for that.

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "simulation/agents.h"
+#include "simulation/breakdowns.h"
+
+namespace hollowmere::simulation {
+
+// Holds each call of a stage against the ledger's bookings, since a booking is the latest time:
+//
+// - A call that begins before its booked slots ends no later than they do.
+// - It takes no lane that another call needs in its own booked slots, whenever that call is really made.
+//
+// Whether a frame then reaches its sink in time is for the accounting to say.
+class BookedTimes {
+ public:
+  BookedTimes(World& world, Record& record, Agents& agents, const Breakdowns& breakdowns);
+
+ private:
+  // Counted from the release.
+  struct Booking {
+    Micros from_us = 0;
+    Micros until_us = 0;
+    bool is_one_chance = false;  // so the call is due at `from_us`
+    std::int32_t release_us = 0;
+    bool operator==(const Booking&) const = default;
+  };
+  // In plant time, as the agent has it.
+  struct Use {
+    Micros from_us = 0;
+    Micros until_us = 0;
+    std::string program;
+    bool is_early = false;
+  };
+
+  void note(const Holding& holding);
+  void note(NodeIndex node, const Machine::Called& call);
+  [[nodiscard]] bool was_skewed(NodeIndex node, Micros since) const;
+  void require_lanes(NodeIndex node, const Use& use);
+
+  World& world_;
+  const Record& record_;
+  const Breakdowns& breakdowns_;
+  // By chain, node and stage. Nothing once it has had two, since a call does not say which it is for.
+  std::map<std::tuple<std::string, NodeIndex, std::size_t>, std::optional<Booking>> bookings_;
+  std::map<NodeIndex, std::vector<Use>> uses_;  // recent ones
+};
+
+}  // namespace hollowmere::simulation
