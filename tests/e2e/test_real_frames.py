@@ -155,7 +155,16 @@ class RealFrames(harness.TestCase):
     def test_the_sink_hears_why_while_a_dead_stage_is_replaced(self):
         node = harness.edge_nodes(self.put(chain()))[0]
         self.wait_for_results()
-        self.stages[node].kill()
+        # The repair could be over before the next frame comes, so it has to wait until one has found the stage dead.
+        controllers = [process["pid"] for process in self.cluster.manifest["controllers"]]
+        try:
+            for pid in controllers:
+                os.kill(pid, signal.SIGSTOP)
+            self.stages[node].kill()
+            harness.wait_for(lambda: any(line["cause"] == "absent" for line in self.heard()), "the cause")
+        finally:
+            for pid in controllers:
+                os.kill(pid, signal.SIGCONT)
         self.settled(lambda status: node not in harness.edge_nodes(status))
         self.wait_for_results(20)
         self.assertTrue(self.check_sink())
