@@ -43,7 +43,7 @@ We did not search for the most cameras that hold 99.9%, and measured nothing acr
 | When a claim lapses | At its frame's last chance, or at the end of its run | At the end. A frame that came in time may still wait unread in a socket. |
 | A job that overruns | Take its claim away after three overruns, or charge it its real time and keep the claim | The second, since a job that is a little slow may still be in time. We guessed that this alone would spare the others, and the table shows that it did not: at its booked time the job did the same harm as ever. So a call that can bring no result and would take others' room is now withheld. |
 | A node that is slow on all frames | Withhold there too | No. `SharedProcess.ABatchGoesOnAtOnce*` showed that its chains then got only 30 to 40% of their results in the second after it had recovered. |
-| A new grant beside work in free room | Hold its probe, which needs a round trip between two threads; delay each install by the longest job; or drop the frames that meet such work | The last. It costs only where they do meet, and the grant cannot be reported before its room is its own. Work in free room ends within 250 ms, which bounds the wait. |
+| A new grant beside work in free room | Hold its probe, which needs a round trip between two threads; delay each install by the longest job; or drop the frames that meet such work | The last. It costs only where they do meet, and the grant cannot be reported before its room is its own. Work in free room ends within 100 ms, which is the least time between a change being ready and its switch. Our first bound was 250 ms, which could have cost a change some cycles. |
 | A link that is slower than declared | Judge it by the frames that it really costs, or by their booked times | By the booked times. Otherwise it stays healthy until the day on which the lead is gone. |
 | Which grants go early | All, or only one that is past its trial and the chain's only one at that agent | The second. Copies share slots, turns and pacers by their booked times, and a trial has to show that those times work. |
 

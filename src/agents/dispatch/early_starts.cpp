@@ -11,7 +11,8 @@ namespace {
 using protocol::Frame;
 
 // Work outside its booking ends within this time, which is thus the longest that a new grant waits for its room.
-constexpr Micros kLongestStay = micros(timers::kMaxLag);
+// A change switches no sooner after its grants are ready, so it loses no frame to such work.
+constexpr Micros kLongestStay = micros(timers::kTimeToHear);
 // Bounds the work of one look at a node with many programs.
 constexpr std::size_t kMostKindsTried = 8;
 
