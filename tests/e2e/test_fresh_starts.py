@@ -1,5 +1,6 @@
 """An agent whose memory no longer fits its cluster begins again by itself."""
-import json
+import os
+import signal
 import subprocess
 import sys
 import time
@@ -9,7 +10,6 @@ import checked_program
 import harness
 import test_real_frames
 from harness import run, wait_for
-from test_agent import ask
 
 
 def plant_us(cluster):
@@ -38,12 +38,14 @@ class FreshStarts(harness.TestCase):
         argv = list(cluster.agent("cell")["argv"])
         for option in ("--fault-socket", "--program-socket", "--listen"):
             del argv[argv.index(option):argv.index(option) + 2]
-        self.assertEqual(ask(cluster.agent("cell"), json.dumps({"op": "cut"})), "ok")
+        first = cluster.agent("cell")["pid"]
+        os.kill(first, signal.SIGSTOP)  # a spare is let in only once the neighbours no longer hear it either
+        self.addCleanup(os.kill, first, signal.SIGCONT)
         spare = self.child(argv, stderr=subprocess.DEVNULL)
         await_cycles(cluster, 250)
         spare.kill()
         spare.wait()
-        self.assertEqual(ask(cluster.agent("cell"), json.dumps({"op": "restore"})), "ok")
+        os.kill(first, signal.SIGCONT)
         await_cycles(cluster)
         self.assertLessEqual(cluster.delivery()["c"]["cycles"], (time.monotonic() - began) * 100 + 1)
 

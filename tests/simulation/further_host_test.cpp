@@ -156,7 +156,7 @@ TEST_F(FurtherHost, N2160AnOnlyOneFallsSilentWhenItIsShutOut) {
   revoke_only_host();
   EXPECT_EQ(plant.hears("c", 2'500 * kMillisecond), Script::Words{"m"});
   EXPECT_GT(plant.agents.programs.log_of("c").heard.back().at, plant.world.now() - spec.deadline_us) << "it may renew";
-  plant.run(1'500 * kMillisecond);
+  plant.run(1'400 * kMillisecond);
   EXPECT_THAT(plant.hears("c", kSecond), ::testing::IsEmpty());
 }
 

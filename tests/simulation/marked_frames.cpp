@@ -23,7 +23,10 @@ void MarkedFrames::note(const ledger::StatusChange& change) {
 void MarkedFrames::note(const Machine::Sent& parcel) {
   const Plant& plant = *record_.tables().plant;
   const protocol::Frame& frame = parcel.head.label.frame;
-  const bool is_marked = parcel.route.is_reserved;
+  // Switches go by the mark alone.
+  const PacketFormat& packets = plant.layout().packets;
+  const bool is_marked = parcel.route.is_reserved || parcel.route.dscp == packets.dscp_of(QueueClass::large) ||
+                         (packets.has_small_class() && parcel.route.dscp == packets.dscp_of(QueueClass::small));
   const auto known = grants_.find(frame.grant);
   if (known != grants_.end() && parcel.payload_bytes > 0) ++counts_[{known->second.holding.spec->id, is_marked}];
   if (!is_marked) return;
@@ -33,7 +36,7 @@ void MarkedFrames::note(const Machine::Sent& parcel) {
   const auto* segment = std::ranges::find_if(
       segments, [&](const Segment& one) { return listed_index(grant.hops, one.first) + 1 == frame.hop; });
   world_.require(segment != segments.end(), "a marked parcel of grant {} is of no segment", frame.grant);
-  world_.require(parcel.route.dscp == plant.layout().packets.dscp_of(segment->queue_class()),
+  world_.require(parcel.route.dscp == packets.dscp_of(segment->queue_class()),
                  "a parcel of grant {} has the mark of another class", frame.grant);
   world_.count("marked parcels held against their bookings");
 
