@@ -128,6 +128,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Frames and users' programs
 
+- [a-booking-is-the-latest-time](a-booking-is-the-latest-time.md): real frames go early, and every proof stands.
 - [carrier-parts](carrier-parts.md): the carrier in parts with one job each.
 - [wire-threads](wire-threads.md): bytes leave the thread that decides.
 - [orders](orders.md): a source works its turns out from the present order, and confirms it.

@@ -79,6 +79,8 @@ def stream():
                  *((3, picture[at:at + room]) for at in range(0, len(picture), room)),
                  (2, struct.pack(">HHI", 0, 1, register(HEIGHT)))]
         due, to = time.monotonic(), (socket.inet_ntoa(memory[DESTINATION:][:4]), register(PORT) & 0xffff)
+        if to[1] == 0:  # the stream was closed during the exposure
+            continue
         for number, (kind, body) in enumerate(parts):
             time.sleep(max(0, due - time.monotonic()))
             if kind == 1 and "leader" in losses:
