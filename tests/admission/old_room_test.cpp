@@ -494,14 +494,18 @@ TEST_F(KeptRate, AcrossAPassiveSwitch) {
   EXPECT_TRUE(runs_after_a_cancel());
 }
 
+class KeptQueue : public KeptRate, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(OfAListAndOfATotal, KeptQueue, testing::Bool());
+
 // The old grant's proof allows for no frame ahead of its own, and the others' for any number.
-TEST_F(KeptRate, NoNewcomerLengthensAQueueThatIsTooLongForTheOldGrantAlready) {
+TEST_P(KeptQueue, NoNewcomerLengthensAQueueThatIsTooLongForTheOldGrantAlready) {
   std::vector<GrantPtr> grants;
   Occupancy occupancy(ledger.tables().plant);
   for (const std::string id : {"old", "new", "thief"}) {
     Grant grant = *grants_for(*sending(id, 10, kEdgeA).spec).at(0);
     grant.hops.resize(2);
-    for (Hop& hop : grant.hops) hop.queue_us = kMaxQueueUs;
+    for (Hop& hop : grant.hops) hop.queue_us = GetParam() ? kMaxQueueUs : 0;
     for (std::uint16_t& queue_us = grant.hops[0].queue_us = id == "old" ? 1 : kMaxQueueUs;; ++queue_us) {
       const bool fits = occupancy.book(std::make_shared<const Grant>(grant));
       occupancy.release(grant);

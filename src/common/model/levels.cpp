@@ -14,11 +14,15 @@ namespace hollowmere {
 namespace {
 
 constexpr Micros kLevelsInADoubling = 16;
+// The small class of a fast trunk has thousands of segments and a stay of a few microseconds. Each move visits them
+// all.
+constexpr Micros kLeastStepUs = 8;
 // No allowance covers this, so no level need go higher.
 constexpr Micros kTopLevel = kMaxQueueUs + 1;
 
 Micros step_at(Micros us) {
-  return std::max<Micros>(static_cast<Micros>(std::bit_floor(static_cast<std::uint64_t>(us))) / kLevelsInADoubling, 1);
+  return std::max<Micros>(static_cast<Micros>(std::bit_floor(static_cast<std::uint64_t>(us))) / kLevelsInADoubling,
+                          kLeastStepUs);
 }
 
 bool depends_on_levels(std::optional<Queues::Limit> limit) {

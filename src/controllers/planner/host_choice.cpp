@@ -5,8 +5,10 @@
 
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/levels.h"
 #include "model/routed_way.h"
 #include "model/state.h"
+#include "planner/queue_price.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 // Costs are in links. A closed way is still a way, so that a refusal can name the part at fault.
 constexpr double kClosedCost = 1e6;
 constexpr double kPriceWeight = 20;
+constexpr double kMemoryWeight = 10;
 // Of all combinations together. Each costs a whole search, which takes the longer the more ends a graph has.
 constexpr std::size_t kMostStretchesToTry = 64;
 
@@ -26,13 +29,16 @@ std::int64_t speed_of(const Plant& plant, const Stretch& stretch) {
 Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
                         NodeIndex device, bool from_device) {
   const Plant& plant = topology.plant();
+  const Queues& queues = bookings.occupancy().levels().queues();
   std::vector<std::pair<double, Stretch>> priced;
   for (const NodeIndex host : plant.nodes()[device].hosts) {
     for (const Way& way : bookable_ways(plant, device, host, spec.attached)) {
       Stretch stretch{device, host, from_device, links_of(plant, from_device ? way : reversed(way))};
       double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
-      for (const ResourceIndex link : stretch.links)
-        cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price;
+      for (const ResourceIndex link : stretch.links) {
+        cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price +
+                kMemoryWeight * price_of_queue(memory_used(plant, link, queues.fill(link)));
+      }
       priced.emplace_back(cost, std::move(stretch));
     }
   }

@@ -8,6 +8,7 @@
 #include "model/pacers.h"
 #include "model/passive.h"
 #include "planner/cost_model.h"
+#include "planner/queue_price.h"
 #include "planner/route.h"
 
 namespace hollowmere::planner {
@@ -204,12 +205,11 @@ float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t
   const auto share = [](std::int64_t part, std::int64_t whole) {
     return static_cast<float>(part) / static_cast<float>(std::max<std::int64_t>(whole, 1));
   };
-  const float used =
-      std::max({share(fill.stay_us[draw.queue_class], fill.allowed_us[draw.queue_class]),
-                share(fill.memory_bytes, port_buffer_bytes(node)), share(fill.switch_memory_bytes, node.buffer_bytes)});
+  const float used = std::max(share(fill.stay_us[draw.queue_class], fill.allowed_us[draw.queue_class]),
+                              memory_used(plant_, link, fill));
   const bool is_first_trunk =
       draw.input != kOwnFrames && plant_.from(draw.input) == draw.sender && plant_.is_passive(plant_.to(link));
-  const float price = used * used * used / (1.05F - used) +
+  const float price = price_of_queue(used) +
                       shared_memory_price(draw, share(fill.switch_memory_bytes, node.buffer_bytes)) +
                       (is_first_trunk && !levels_->queues().has_input(link, draw.input) ? kNewInputPrice : 0);
   return price * static_cast<float>(bytes) / bookings_.typical_bytes(bytes);
