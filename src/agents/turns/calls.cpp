@@ -583,7 +583,11 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (done.run_time) note_run_time(call, *done.run_time);
   for (const Label& asked : std::exchange(call.waiting, {})) answer(call, asked);
   const Micros overrun_us = done.cause == Cause::overran ? now.plant + kAwaitOverrun : -kNever;
-  expiries_.emplace(std::max(call.output_until_us, overrun_us), done.tag);
+  // A grant in a later phase may bring the frame again. One that has failed or was withheld must not get a turn by
+  // that.
+  const bool is_kept = call.fate == Fate::failed && call.key.stage > 0;
+  const Micros failed_us = is_kept ? call.release_us + call.spec->deadline_us + call.between_frames_us() : -kNever;
+  expiries_.emplace(std::max({call.output_until_us, overrun_us, failed_us}), done.tag);
 }
 
 void Calls::on_overrun(const attachment::Overrun& overrun, const Moment& now) {
