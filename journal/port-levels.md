@@ -13,7 +13,7 @@ We tuned on seed 1 of each family and on that central plant, which is not in the
 |---|---|
 | The ledger stores each port's level | The log and the snapshot would need them, and a release of a grant would change stored data far from it. |
 | **The levels are the least solution, and follow from the grants** | Nothing is stored, and `verify` and the outside checker work them out afresh. Any sound set of levels lies above the least, so whatever the ledger admits, they accept. |
-| The same without rounding | Every admission would move every level after it. With 16 levels in a doubling most move none. Eight gave no measurable time, and lost 8 chains of the central plant. |
+| The same without rounding | Every admission would move every level after it. With 16 levels in a doubling most move none. Eight gave no measurable time, and lost 8 to 22 chains of the central plant. A least step of 8 µs took up to a quarter off a plan, since the small class of a trunk has thousands of segments. |
 
 Adding a grant only raises levels, from below, so that gives the least solution in any order. After a release they fall from above, and around a loop some can keep each other up.
 That is safe, but a follower could then turn down what the leader took. So when a booking fails, the ledger works out afresh the levels that bear on the limit (`Levels::recheck`). Planners skip that.
@@ -25,7 +25,7 @@ Lists of 0.6.0 keep their own rule. Taking their sum as an allowance would be ki
 
 With allowances that never run out, the central plant held only 1,045 chains, since the spines' shared memory was full, and `conveyors` 1,011. Two tighter bounds came of that:
 
-- **A camera's own lead.** It waits in the camera's card, which smooths it. Counting that wait as lag too made bursts a third larger at the first switch.
+- **A camera's own lead.** It waits in the camera's card, which smooths it. That wait, of 100 to 250 µs, used to count as lag too.
 - **A port that feeds the next one whole.** Its bursts are then bounded together, and do not grow around a ring. One segment that leaves on the way ends that for the port.
   A bound that charges only for those that leave needs a sum for each pair of ports on a way, and is not built.
 
@@ -36,7 +36,7 @@ small changes of other constants moved `halls` between 1,129 and 1,453.
 
 | Headroom of a port | Result |
 |---|---|
-| 2 ms for each, as far as the deadline allows | Central 711. Rates rose by a third, and tight chains still got none. |
+| 2 ms for each, as far as the deadline allows | Central 711, with the looser bound and other trees. Loose chains paid for it with higher rates, and tight chains still got none. |
 | Half of the segment's own lag, and eight frames | Central 793, even as a firm floor. **A wrong guess:** a server's port gets the bursts of others, whose lags are longer. |
 | **Constants: 350 µs on a trunk, 1,200 µs to a server, 20 µs in the small class** | With 800 µs to a server and 400 on a trunk, central held 1,236; with 1,100, 1,340. |
 
@@ -44,7 +44,7 @@ A new chain that cannot afford that is refused. In a plant with at most 64 devic
 
 ## What each change gains by itself
 
-Each row takes one change out. Hosts, trees and classes are `assign`'s.
+Each row takes one change out. The least step and the price of memory in the choice of a host came later; that price added 11 and 28 chains to the central plant in two other orders. Hosts, trees and classes are `assign`'s.
 
 | | Central | `conveyors` | `halls` | `rooms`, a quarter of the memory | `rooms`, each fifth deadline cut to 55% |
 |---|---|---|---|---|---|
@@ -79,4 +79,34 @@ A move's two grants flow together for a moment. A hosted camera's stretch counts
 | What a failed booking blames | A grant can overfill a port that it never passes. So every port that feeds a passed limit counts as overbooked, and callers that look at a grant's own ports stay right. No lag grows past its allowance, so one overbooked port does not overbook the plant. |
 | Freed room | It keeps the ports before each share, and counts wherever it lies. The decider keeps a second set of levels with it, since adding it for each of a failure's thousands of repairs would take seconds. |
 | Room for displaced chains | A port whose queue could not double is scarce. Seed 5 of `--passive` found that a request took the last of an allowance while a displaced chain waited. |
-| A refusal's time | Only the first set of hosts is explained, and sets whose stretches are full are skipped. That took a plan on the central plant from 28 to 3 ms. |
+| A refusal's time | Only the first set of hosts is explained, and sets whose stretches are full are skipped. Together with a change of the headroom, that took a plan on the central plant from 28 to 3 ms. |
+
+## On seeds that we did not tune to
+
+`bench/planner/deployed.py --seeds 601 602`. Cells are the share of what agent switches hold in the generator's order. Every ledger passed `verify`.
+
+| Family | The generator's order | Shuffled | Tight deadlines first | Loose first |
+|---|---|---|---|---|
+| `halls` | 100.7; 100.3% | 100.7; 100.3% | 100.7; 100.3% | 100.7; 100.3% |
+| `campus`, 200 edge nodes | 102.7; 103.3% | 102.6; 103.1% | 102.7; 103.3% | 102.5; 102.7% |
+| `steelworks` | 100; 100% | 100; 100% | 100; 100% | 100; 100% |
+| `rings` | 104.4; 104.4% | 104.4; 104.6% | 104.5; 104.6% | 104.2; 104.1% |
+| `rooms` | 98.6; 99.1% | 99.0; 98.0% | 100.3; 100.2% | **81.6; 83.1%** |
+| `conveyors` | **81.6; 84.6%** | **85.6; 85.2%** | **88.0**; 90.4% | **76.6; 78.8%** |
+
+The whole campus (1,000 edge nodes, seed 601) holds 14,664 chains against 14,240. The central plant holds 1,432 against 1,410 with a small class and `assign`'s trees, 1,162 with one class, and 410 with every device in tree 0 too.
+Its ledger and one of `conveyors` passed the outside checker, and `simulate --aim 20` found no stay above half its allowance. Twice the memory (seed 501) changed no count, but took `conveyors` from 82 to 100%.
+
+A plan, in `schedule` with a core to itself and with refusals explained:
+
+| | `steelworks` | `rings` | Whole campus | `rooms` | `halls` | `conveyors` | Central | Central, one class |
+|---|---|---|---|---|---|---|---|---|
+| Mean, ms | 0.19 | 0.47 | 0.54 | 0.85 | **1.10** | **1.51** | **1.81** | **8.7** |
+| p99, ms | 0.8 | 3.8 | 13 | 7.0 | 7.6 | **24** | 14 | **94** |
+
+## What stands in the way
+
+- **`conveyors`** runs out of memory in ports of 16 and 32 kB. A ring's cable alone can bring 7 kB at once, since its jitter is 40 µs. Bounding both classes together on each cable would spare a little; it is not built.
+- **`rooms` with loose deadlines first** runs out of lanes, and agent switches do not (98% in that order, seed 501). Long jobs stay on their cameras' hosts, so no node is left for short periods.
+  Trying first the hosts that have jobs of the same period gained 26 chains there, and lost 64 on the central plant, so we dropped it.
+- **A plan's time** is spread thinly. Moving the levels takes about a quarter, since a grant is tried, undone and then booked. Keeping a trial's result for the booking is the next step. A chain with a standby takes 4 to 7 ms.
