@@ -40,7 +40,11 @@ small changes of other constants moved `halls` between 1,129 and 1,453.
 | Half of the segment's own lag, and eight frames | Central 793, even as a firm floor. **A wrong guess:** a server's port gets the bursts of others, whose lags are longer. |
 | **Constants: 350 µs on a trunk, 1,200 µs to a server, 20 µs in the small class** | With 800 µs to a server and 400 on a trunk, central held 1,236; with 1,100, 1,340. |
 
-A new chain that cannot afford that is refused. In a plant with at most 64 devices it is not, since there few others can lose by it, and release 0.6.0 admitted it. The number is a judgement, and was not swept.
+Those constants fit fast links. On a trunk of 100 Mbit/s each chain adds a frame of 123 µs, and chains with 190 ms to spare got 2.5 ms: 19 of 61 fitted, where 0.6.0 held all (N2207). No family that we tuned on has such a link,
+and a test of a known issue showed it. So up to half of the slack now also buys the time for a frame from each like chain that a port could hold. In 54 small plants with trunks of 10 to 1,000 Mbit/s, that holds more than 0.6.0 in 8, and one chain fewer in 2.
+It cost `conveyors` 11 chains and `rings` 7, on seed 601. The tables below are from before that.
+
+A new chain that cannot afford the constants is refused. In a plant with at most 64 devices it is not, since there few others can lose by it, and release 0.6.0 admitted it. The number is a judgement, and was not swept.
 
 ## What each change gains by itself
 

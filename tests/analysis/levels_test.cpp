@@ -114,6 +114,15 @@ TEST_F(PortLevels, BurstsThatStayTogetherDoNotGrowFromPortToPort) {
   EXPECT_GT(with(grants).levels().level(trunk(3), QueueClass::large), together_us + together_us / 8);
 }
 
+// The rest of an old room is such a segment if none of its rate fits, and it is booked all the same.
+TEST_F(PortLevels, ASegmentWithoutARateMovesNoLevel) {
+  std::vector<GrantPtr> grants;
+  for (std::uint32_t from = 0; from < 4; ++from) grants.push_back(segment(from, 5 - from, 2'500));
+  const std::vector<Micros> before = levels_of(with(grants));
+  grants.push_back(segment(1, 2, 0));
+  EXPECT_EQ(levels_of(with(grants)), before);
+}
+
 TEST_F(PortLevels, AListHoldsEachPortToItsOwnTime) {
   Grant listed = *segment(1, 1, 2'000);
   for (Hop& hop : listed.hops) hop.queue_us = hop.resource == trunk(1) ? 100 : 10'000;

@@ -288,6 +288,15 @@ class Allowances(Planned):
         plant["links"][1]["other_bytes"] = 500_000
         self.assertEqual(self.plan_in_turn(plant, [chain | {"bytes": 20_000} for chain in chains])["chains"], 30)
 
+    def test_n2207_chains_with_time_to_spare_close_no_slow_trunk(self):
+        for mbps, size in (100, 6_000), (10, 500):
+            plant = funnel(cameras=60) | {"hyperperiod_us": 100_000}
+            plant["nodes"].append({"id": "far", "kind": "switch", "passive": True, "buffer_bytes": 1_000_000})
+            plant["links"][-2]["b"] = "far"
+            plant["links"].append({"id": "trunk", "a": "sw", "b": "far", "mbps": mbps})
+            chains = [camera(index, size, period_us=100_000, deadline_us=200_000) for index in range(60)]
+            self.assertEqual(self.plan_in_turn(plant, chains)["refusals"], [])
+
     def test_a_large_plant_refuses_a_chain_that_would_leave_its_ports_no_headroom(self):
         plant, chains = loops(40)
         tight = chains[0] | {"deadline_us": 2_000}

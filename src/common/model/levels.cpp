@@ -144,13 +144,14 @@ void Levels::feed_next(ResourceIndex port, QueueClass queue) {
     if (queues_.set_fed_whole(next, port, queue, is_whole)) touch(next);
   };
   if (std::exchange(own.has_other_paths, false)) {
-    const auto next_of = [&](const Path* path) -> std::optional<ResourceIndex> {
+    std::optional<ResourceIndex> next;
+    for (const Path* path : own.paths) {
       const auto* leg = std::ranges::find(path->flow.legs, port, &Flow::Leg::port);
-      const bool goes_on = leg + 1 != path->flow.legs.end() && leg->rate > 0 && leg[1].rate == leg->rate;
-      return goes_on ? std::optional(leg[1].port) : std::nullopt;
-    };
-    std::optional<ResourceIndex> next = own.paths.empty() ? std::nullopt : next_of(own.paths.front());
-    if (next && std::ranges::any_of(own.paths, [&](const Path* path) { return next_of(path) != next; })) next.reset();
+      if (leg->rate == 0) continue;  // it only keeps room further on, and brings nothing here
+      const bool goes_on = leg + 1 != path->flow.legs.end() && leg[1].rate == leg->rate;
+      next = goes_on && next.value_or(leg[1].port) == leg[1].port ? std::optional(leg[1].port) : std::nullopt;
+      if (!next) break;
+    }
     if (own.next && own.next != next) feed(*own.next, false);
     own.next = next;
   }

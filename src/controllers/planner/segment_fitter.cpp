@@ -19,10 +19,28 @@ constexpr double kShareBesideWaits = 0.85;
 // Of the time for sending a hosted camera's picture, the part that is left for sending it on to a standby or a
 // fallback.
 constexpr double kShareForATwin = 0.3;
-// A segment gets at most so many times its headroom.
-constexpr double kMostGenerosity = 2;
+// On a slow link it is the number of chains that makes the queue, since each can bring a frame at once. A segment
+// allows for up to so many, with up to this share of the slack.
+constexpr std::int64_t kCrowd = 250;
+constexpr double kShareForACrowd = 0.5;
 // To reach a tidy gap, or a reserve that is there already, a chain may cut its time for sending to this share.
 constexpr double kMostHaste = 0.7;
+
+// The time for one frame from each chain that the legs' ports could hold, if all were like this one. A device's cable
+// carries no crowd of small messages, and a hosted device's own card only its own.
+Micros crowd_us(const Plant& plant, std::span<const Leg> legs, const PortDraw& draw) {
+  const std::int64_t frame = draw.queue_class == QueueClass::small ? draw.frame_bytes : full_frame(plant);
+  Micros us = 0;
+  for (const Leg& leg : legs) {
+    const Node& from = plant.nodes()[plant.from(leg.resource)];
+    const bool is_to_a_device = plant.nodes()[plant.to(leg.resource)].kind == NodeKind::device;
+    if (!from.hosts.empty() || (is_to_a_device && draw.frame_bytes < full_frame(plant))) continue;
+    const std::int64_t capacity = plant.capacity(leg.resource);
+    const std::int64_t bytes = frame * std::min(capacity / std::max<std::int64_t>(draw.rate, 1), kCrowd);
+    us += (from.passive ? std::min(bytes, port_buffer_bytes(from)) : bytes) * plant.timing().slot_us / capacity;
+  }
+  return us;
+}
 
 }  // namespace
 
@@ -112,15 +130,21 @@ void SegmentFitter::measure(Draft& draft) {
   effort_.spend(static_cast<std::int64_t>(60 * (draft.end - draft.first)));
 }
 
-// With a generosity of 0, the allowance is just what the ports need now, in whole slots. With 1, it has all the
-// headroom.
+// With a generosity of 0, the allowance is just what the ports need now, in whole slots. With 1 it has the headroom,
+// with 2 also the time for a crowd, and with 3 the headroom once more.
 void SegmentFitter::allow(Draft& draft, double generosity) const {
   const Micros slot_us = plant_.timing().slot_us;
   Micros fixed_us = plant_.timing().clock_error_us;
   for (std::size_t leg = draft.first; leg < draft.end; ++leg)
     fixed_us += longest_crossing_us(plant_, (*route_)[leg].resource);
-  const auto more_us =
-      static_cast<Micros>(std::max(generosity, needs_headroom_ ? 1.0 : 0.0) * static_cast<double>(draft.headroom_us));
+  const auto part = [&](double from, Micros us) {
+    return static_cast<Micros>(std::clamp(generosity - from, 0.0, 1.0) * static_cast<double>(us));
+  };
+  Micros more_us = (needs_headroom_ ? draft.headroom_us : part(0, draft.headroom_us)) + part(2, draft.headroom_us);
+  if (generosity > 1) {
+    const Micros us = crowd_us(plant_, std::span(*route_).subspan(draft.first, draft.end - draft.first), draft.draw);
+    more_us += part(1, std::min(us, std::max<Micros>(kMaxQueueUs - draft.needed_us - draft.headroom_us, 0)));
+  }
   draft.travel = ceil_div(fixed_us + std::min(draft.needed_us + more_us, kMaxQueueUs), slot_us);
   draft.allowance_us = std::min(draft.travel * slot_us - fixed_us, kMaxQueueUs);
   // After a last segment of one link, the ladder's wait for the stall takes in the odd end of the deadline.
@@ -204,23 +228,37 @@ double SegmentFitter::generosity_within(Drafts drafts, Slots time) {
   };
   const Slots shortest = sending_within(0);
   const Slots longest = sending_within(kForever);
-  Slots least = 0;
-  Micros headroom_us = 1;
-  for (Draft& draft : drafts) {
-    measure(draft);
-    allow(draft, 0);
-    least += draft.travel;
-    headroom_us += draft.headroom_us;
-  }
-  const double more = std::max(static_cast<double>(time - least - longest),
-                               kShareForQueues * static_cast<double>(time - least - shortest));
-  return std::clamp(more * plant_.timing().slot_us / static_cast<double>(headroom_us), 1.0, kMostGenerosity);
+  for (Draft& draft : drafts) measure(draft);
+  const auto travel_with = [&](double generosity) {
+    Slots travel = 0;
+    for (Draft& draft : drafts) {
+      allow(draft, generosity);
+      travel += draft.travel;
+    }
+    return static_cast<double>(travel);
+  };
+  const double least = travel_with(0);
+  // How far that share of the slack goes from one generosity to the next.
+  const auto reach = [&](double from, double share) {
+    const double allowed =
+        std::max(static_cast<double>(time - longest), least + share * (static_cast<double>(time - shortest) - least));
+    const double before = travel_with(from);
+    const double after = travel_with(from + 1);
+    return after <= std::max(allowed, before) ? 1 : std::max(allowed - before, 0.0) / (after - before);
+  };
+  const double for_a_crowd = reach(1, kShareForACrowd);
+  return for_a_crowd < 1 ? 1 + for_a_crowd : 2 + reach(2, kShareForQueues);
 }
 
 // An allowance that runs out closes its ports to later chains, and all ports before them. So less than the whole
 // headroom is a last resort.
 bool SegmentFitter::fit_within(Drafts drafts, Slots time, bool is_last_resort) {
-  if (try_within(drafts, time, generosity_within(drafts, time)) || try_within(drafts, time, 1)) return true;
+  // Travel is in whole slots, and a higher rate may find no room, so the first guess can be too much.
+  const double wished = generosity_within(drafts, time);
+  for (const double share : {1.0, 0.9, 0.5, 0.2}) {
+    if (wished > 1 && try_within(drafts, time, 1 + share * (wished - 1))) return true;
+  }
+  if (try_within(drafts, time, 1)) return true;
   if (needs_headroom_ || !is_last_resort || !try_within(drafts, time, 0)) return false;
   double enough = 0;
   double too_much = 1;
