@@ -289,7 +289,7 @@ class Allowances(Planned):
         self.assertEqual(self.plan_in_turn(plant, [chain | {"bytes": 20_000} for chain in chains])["chains"], 30)
 
     def test_n2207_chains_with_time_to_spare_close_no_slow_trunk(self):
-        for mbps, size in (100, 6_000), (10, 500):
+        for mbps, size in (100, 6_000), (50, 1_000):
             plant = funnel(cameras=60) | {"hyperperiod_us": 100_000}
             plant["nodes"].append({"id": "far", "kind": "switch", "passive": True, "buffer_bytes": 1_000_000})
             plant["links"][-2]["b"] = "far"
