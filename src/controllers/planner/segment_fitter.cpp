@@ -29,7 +29,9 @@ constexpr double kMostHaste = 0.7;
 // The time for one frame from each chain that the legs' ports could hold, if all were like this one. A device's cable
 // carries no crowd of small messages, and a hosted device's own card only its own.
 Micros crowd_us(const Plant& plant, std::span<const Leg> legs, const PortDraw& draw) {
-  const std::int64_t frame = draw.queue_class == QueueClass::small ? draw.frame_bytes : full_frame(plant);
+  // A small message in the large class meets some pictures too. But its time comes out of its own picture's.
+  const std::int64_t frame =
+      std::max(draw.frame_bytes, draw.queue_class == QueueClass::small ? 0 : full_frame(plant) / 4);
   Micros us = 0;
   for (const Leg& leg : legs) {
     const Node& from = plant.nodes()[plant.from(leg.resource)];
