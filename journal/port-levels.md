@@ -42,7 +42,7 @@ small changes of other constants moved `halls` between 1,129 and 1,453.
 
 Those constants fit fast links. On a trunk of 100 Mbit/s each chain adds a frame of 123 µs, and chains with 190 ms to spare got 2.5 ms: 19 of 61 fitted, where 0.6.0 held all (N2207). No family that we tuned on has such a link,
 and a test of a known issue showed it. So up to half of the slack now also buys the time for a frame from each like chain that a port could hold. In 54 small plants with trunks of 10 to 1,000 Mbit/s, that holds more than 0.6.0 in 8, and one chain fewer in 2.
-It cost `conveyors` 11 chains and `rings` 7, on seed 601. The tables below are from before that.
+It cost `conveyors` 11 chains and `rings` 7, on seed 601. Counting full frames for small results too took a tenth more rate from their pictures, so they count a quarter. The tables below are from before that.
 
 A new chain that cannot afford the constants is refused. In a plant with at most 64 devices it is not, since there few others can lose by it, and release 0.6.0 admitted it. The number is a judgement, and was not swept.
 

@@ -443,7 +443,9 @@ void Breakdowns::watch() {
 }
 
 bool Breakdowns::crosses(const Holding& holding, const std::vector<PartIndex>& parts) const {
-  return any_part(*plant_, *holding.grant, [&](PartIndex part) { return std::ranges::count(parts, part) > 0; });
+  // The grant may use links that a change of the plant has added.
+  return any_part(*record_.tables().plant, *holding.grant,
+                  [&](PartIndex part) { return std::ranges::count(parts, part) > 0; });
 }
 
 bool Breakdowns::harms(const Breakdown& breakdown, const Holding& holding) const {
