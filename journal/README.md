@@ -206,6 +206,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 ## Checking
 
+- [outside-check-of-0.7.0](outside-check-of-0.7.0.md): records under faults, held against each promise.
 - [checking-levels](checking-levels.md): the ports' levels from outside, and the small class on Linux bridges.
 - [ci-in-fifteen-minutes](ci-in-fifteen-minutes.md): what each step towards a shorter CI gains.
 - [cluster-simulation](cluster-simulation.md): the whole cluster from a seed; the next supersedes its scenes.

@@ -1,6 +1,6 @@
 # A real GPU
 
-**We have still run on no GPU.** We asked for an H200 three times in half an hour, and none could be started.
+**We have still run on no GPU.** We asked for an H200 three times in half an hour, and none could be started. Two later series of tries, of an hour and of an hour and a half, got none either.
 So batch curves and their tails, what lanes on one GPU do to each other, and what pinning gains are not measured. "One GPU is one lane" follows from how CUDA shares a device.
 
 All below uses a stage that sleeps for made-up times, with real agents and real frames on loopback.

@@ -89,3 +89,48 @@ Each row is one run. No payload was corrupt, doubled or out of order.
 | The same over plain UDP, beside that flood | 0.1% | 20 ms | 59.5%, 18.3% |
 
 Through 1,000 random changes on full nodes (`chrt -f 5 bench/attached_changes.py`, on a busy machine), all 6,960 frames were heard once and in order, and no lane ran two turns at a time. **At normal priority, 12 of 12,492 turns overlapped.**
+
+## Passive switches, before ports had levels
+
+`bench/planner/passive_switches.py --seeds 301 302 303 --cycles 1` plans each load on [passive switches](../docs/switches.md), and with an agent on every switch. The table has the first as a share of the second.
+Every passive ledger passed `verify` and the outside checker, and `simulate` dropped no packet. **No real switch was involved.**
+
+| Plant | Memory for each port | Senders' stall | Chains at the 30th refusal | Chains of the whole load |
+|---|---|---|---|---|
+| Steelworks | 512 kB | 0.5 ms | 100% | 100% |
+| The same, with `"protection": "edge"` | 512 kB | 0.5 ms | 87% | 87–88% |
+| The same, with [attached](../docs/programs.md) chains and no limit on what agents carry | 512 kB | 0.5 ms | **57–65%** | 86% |
+| Steelworks | 128 kB | 0.5 ms | 90; 82; **71%** | 100% |
+| Steelworks | 512 kB | 4.3 ms | 63–82% | 100% |
+| Steelworks | 128 kB | 4.3 ms | 54–61% | 99–100% |
+| `rooms` | By the switch's speed | As their jitter | 100% | 100% |
+| `rings` | The same | The same | 185–192% | 100–104% |
+| `campus` | The same | The same | 92; **88**; 91% | 99.5–99.6% |
+
+**One seed misses the aim of 80% with 128 kB, and one of `campus` misses 90%.** The two counts differ where a few ports fill early, and chains elsewhere still fit.
+**Protected, attached chains miss the aim of 85%** by the first count, since they book their rate twice on the links that a grant shares with its fallback.
+The passive steelworks has no jitter on its links, since that stood for switches that are processes. A passive plan takes several times as long as one with agents.
+
+`bench/planner/mixed_plants.py BINARY FOLDER --passive --seeds 301 302` compares orders [as above](../docs/figures.md#pictures-beside-control-loops). The campus has the first seed alone.
+
+| Passive plant | Chains held | Of the best | After 10,000 changes | Of the bound | With `--load 1.5`, of the bound |
+|---|---|---|---|---|---|
+| `rooms` | 1,865; 1,115 | 100; 99.9% | 99.9; 99.9% | 99.7; 99.7% | 86; 87% |
+| `campus` | 14,870 | 99.9% | 100% | 99.5% | Not measured |
+| `rings` | 1,292; 1,236 | 97.6; 96.1% | 100; 100% | 94.7; 92.2% | 82; 83% |
+
+**The rings miss the aim of 98% of the best.** Planned `--together` with their priorities, they hold 1,152; 1,125 chains, since a few more large pictures of a high priority [take the room of many small chains](running-passive-plants.md#why-rings-hold-fewer-when-planned-together).
+
+## Beside a plain batcher, before frames went early
+
+`bench/gpu/run.py medium mix slow-calls` sends real frames to a stage that sleeps for made-up times, on a very busy host. **No GPU was used, and the batcher wins every row.**
+It encrypts nothing, passes no switch's agent and proves nothing. `carry_mbps` was lifted. [The journal](a-real-gpu.md) has the trials.
+
+| | Batcher | Hollowmere |
+|---|---|---|
+| Cameras of one model at 99.9% | 37; 33; 37 | None; 28; none down to 15. It admits 35 with a margin of 5%, and misses 0.2 to 0.4%. |
+| Cameras of a tight, light model and a heavy one at 99.9% | 39; 33; 36 | None down to 12. It admits 24, and misses 0.2 to 0.9%. |
+| Frames missed of 2,000, if one call in 50 takes 6 ms too long | 0; 0; 0 | 132; 116; 115 |
+| Median latency in that trial | 2 ms | 10 ms |
+
+A pause costs Hollowmere a frame once it passes one hop's limit. The batcher has the whole deadline for it.
