@@ -1,6 +1,7 @@
 #include "simulation/booked_times.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/seats.h"
 #include "model/walk.h"
@@ -51,6 +52,11 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
     if (release_us % micros(turn.instance.period) != booking.release_us) continue;
     const Micros age_us = call.at - micros(turn.instance.release);
     if (was_skewed(node, world_.now() - age_us)) continue;
+    // After a step of its clock an agent's plant time jumps, and times before a jump do not compare with those after
+    // it.
+    const Micros offset_us = world_.now() - (release_us + age_us);
+    const Micros jump_us = std::abs(offset_us - std::exchange(offsets_us_[node], offset_us));
+    if (jump_us > kClockCorrection && breakdowns_.stepped_at(node) != kNever) uses_.erase(node);
     if (age_us < booking.from_us - kClockCorrection) {
       world_.count("early calls held against their bookings");
       world_.require(age_us + call.run_time <= booking.until_us, "an early call for {} ends {} us after its booking",

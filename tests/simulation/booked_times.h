@@ -49,6 +49,7 @@ class BookedTimes {
   // By chain, node and stage. Nothing once it has had two, since a call does not say which it is for.
   std::map<std::tuple<std::string, NodeIndex, std::size_t>, std::optional<Booking>> bookings_;
   std::map<NodeIndex, std::vector<Use>> uses_;  // recent ones
+  std::map<NodeIndex, Micros> offsets_us_;      // of each agent's plant time from the world's, at its last call
 };
 
 }  // namespace hollowmere::simulation
