@@ -27,15 +27,19 @@ bool switches(const Candidate& candidate) {
   return candidate.kind == Candidate::put || candidate.kind == Candidate::retire;
 }
 
+// Both versions have grants.
+bool is_on_one_host(const Plant& plant, const Version& old, const Version& next, NodeIndex source) {
+  return source_host(plant, *old.grants.front().grant, source) ==
+         source_host(plant, *next.grants.front().grant, source);
+}
+
 // Then the old sources can go on until the new ones have confirmed, and late news costs no cycle.
 // A simulated camera on another host counts as new. A real one must not be triggered from both.
 bool has_only_new_sources(const Plant& plant, const Version& old, const Candidate& candidate) {
   const auto keeps_its_host = [&](NodeIndex source) {
     const Version& next = *candidate.version;
     return !plant.is_hosted(source) || old.spec->attached || next.spec->attached || old.grants.empty() ||
-           next.grants.empty() ||
-           source_host(plant, *old.grants.front().grant, source) ==
-               source_host(plant, *next.grants.front().grant, source);
+           next.grants.empty() || is_on_one_host(plant, old, next, source);
   };
   const auto is_old = [&](const Source& one) {
     return std::ranges::count(senders_of(*old.spec), one.node, &Source::node) > 0 && keeps_its_host(one.node);
@@ -142,6 +146,20 @@ Micros first_frame_of(const Candidate& candidate) {
   return Cycles(grant).first_release(grant.release_us, candidate.from_us);
 }
 
+// The candidate has the longer cycle, and follows the committed version at each of its sources. Its first turn then
+// waits until the committed version has had its last (dispatch/camera_turns.h), so an abort needs only that one's lead.
+bool waits_for_last_turn(const Tables& tables, const Draft& chain, const Candidate& candidate) {
+  const Version& old = chain.committed;
+  if (!candidate.version || chain.immediate || !old.is_releasing() || old.from_us > tables.time_us) return false;
+  const Version& next = *candidate.version;
+  if (lead_of(*old.spec) == 0 || lead_of(*next.spec) <= lead_of(*old.spec)) return false;
+  if (old.grants.empty() || next.grants.empty()) return false;
+  return std::ranges::all_of(senders_of(*next.spec), [&](const Source& one) {
+    return std::ranges::count(senders_of(*old.spec), one.node, &Source::node) > 0 &&
+           std::ranges::count(old.without, one.node) == 0 && is_on_one_host(*tables.plant, old, next, one.node);
+  });
+}
+
 // The sources stop sending on a candidate that they may have switched to, and go back at the time that this returns.
 // It is 0 if they can hear of that before the instant.
 Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& candidate) {
@@ -152,6 +170,9 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
   if (candidate.has_switched) return std::max({back_us, candidate.from_us, candidate.switched_us});
   if (candidate.awaits_new_sources) return 0;  // the old sources have not been told to stop
   if (chain.committed.over() && candidate.from_us > tables.time_us) return 0;  // there is nothing to go back to
+  if (waits_for_last_turn(tables, chain, candidate) &&
+      candidate.from_us >= next_instant(tables, *chain.committed.spec, *chain.committed.spec))
+    return 0;
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
 
