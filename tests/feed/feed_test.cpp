@@ -83,7 +83,9 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
             {[this](std::uint64_t, const Heartbeat& heartbeat) { heard = heartbeat.links.nodes; },
              {},
              [this](const Grant& /*grant*/) { return is_doubted; },
-             [this](NodeIndex, const Hello& hello) { return hello.address == "here" ? rival_word : std::nullopt; },
+             [this](NodeIndex, const Hello& hello) {
+               return hello.address == "here" || hello.address.empty() ? rival_word : std::nullopt;
+             },
              [this](std::string name) { second_agents.push_back(std::move(name)); }}};
   Outlet outlet;
   HostTime now;
@@ -343,6 +345,9 @@ TEST_F(Feeds, AnAgentOfAnotherClusterIsNotBelievedAndGetsNoTable) {
 TEST_F(Feeds, ANewAgentWaitsForItsPredecessorOnlyWhileThatIsConnectedAndHeard) {
   rival_word = plant_now;
   propose({ledger::Register{{kSwitch}, "has hung up"}}, {});
+  feed.on_frame(3, encode(ToController(
+                       Hello{.nodes = {"sw"}, .address = "has hung up", .feature_version = kSupportedFeatureVersion})));
+  feed.on_arrival({3, std::nullopt});
   say(Subscribe{1});
   EXPECT_EQ(told<Table>(), 1);
 
@@ -354,6 +359,28 @@ TEST_F(Feeds, ANewAgentWaitsForItsPredecessorOnlyWhileThatIsConnectedAndHeard) {
   rival_word.reset();
   say(Heartbeat{});
   EXPECT_EQ(told<Table>(), 1);
+}
+
+TEST_F(Feeds, N2382ANewAgentYieldsToOneThatIsHeardOnlyThroughAnotherController) {
+  propose({ledger::Register{{kSwitch}, "first"}}, {});
+  for (const bool has_hung_up : {false, true}) {
+    const SessionId id = has_hung_up ? 3 : 1;
+    rival_word = plant_now;
+    if (has_hung_up) {
+      for (const auto& [session, address] : {std::pair<SessionId, const char*>{2, "first"}, {id, "here"}}) {
+        const Hello hello{.nodes = {"sw"}, .address = address, .feature_version = kSupportedFeatureVersion};
+        feed.on_frame(session, encode(ToController(hello)));
+      }
+      feed.on_arrival({2, std::nullopt});
+      rival_word = plant_now += timers::kOverdueAfter;
+    }
+    feed.on_frame(id, encode(ToController(Subscribe{1})));
+    feed.work(ledger, now += 10ms, plant_now);
+    rival_word = plant_now += 500ms;
+    feed.work(ledger, now += 10ms, plant_now);
+    EXPECT_EQ(told<Rejected>(), 1);
+    EXPECT_EQ(ledger.tables().addresses[kSwitch], "first");
+  }
 }
 
 TEST_F(Feeds, AControllerThatHasStartedAwaitsEachAgentThatIsNotKnownToBeAway) {

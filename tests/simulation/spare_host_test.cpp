@@ -82,6 +82,23 @@ TEST_F(SpareHost, N2380IsRefusedByControllersThatHaveYetToHearTheNeighbours) {
   expect_a_line_that_runs_and_no_cycle_twice();
 }
 
+TEST_F(SpareHost, N2382IsRefusedByAControllerThatHearsTheFirstOnlyThroughAnother) {
+  const std::string address = plant.record.tables().addresses[edge_of(0)];
+  Agents::Host& spare = plant.agents.start_spare(edge_of(0));
+  for (Micros nap_us = 400 * kMillisecond; nap_us < 700 * kMillisecond; nap_us += 20 * kMillisecond) {
+    plant.run(2 * kSecond);
+    plant.breakdowns.inflict(Kind::pause, edge_of(0));
+    for (Member member = 0; member < 3; ++member) plant.controllers.group.crash(member);
+    plant.agents.start(spare);
+    plant.controllers.group.start_all();
+    plant.run(nap_us);
+    plant.breakdowns.heal();
+    plant.run(2 * kSecond);
+    ASSERT_EQ(plant.record.tables().addresses[edge_of(0)], address) << nap_us;
+  }
+  expect_a_line_that_runs_and_no_cycle_twice();
+}
+
 TEST_F(SpareHost, N2301AFrozenFirstRepeatsNothingWhenItWakes) {
   plant.breakdowns.inflict(Kind::pause, edge_of(0));
   plant.run(2 * kSecond);

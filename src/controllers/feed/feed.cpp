@@ -133,12 +133,22 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
 }
 
 void Feed::on_arrival(const Arrival& arrival) {
-  if (!arrival.frame) return close(arrival.session);
+  if (!arrival.frame) return on_hang_up(arrival.session);
   if (!arrival.beat) return on_frame(arrival.session, *arrival.frame, arrival.key);
   const auto found = sessions_.find(arrival.session);
   if (found == sessions_.end()) return close(arrival.session);
   if (arrival.heartbeat) take_word(found->second, std::move(*arrival.heartbeat));
   hear(found->second, *arrival.beat);
+}
+
+void Feed::on_hang_up(SessionId id) {
+  if (const auto found = sessions_.find(id); found != sessions_.end()) {
+    for (const NodeIndex node : found->second.named) {
+      if (listeners_.rival(node, found->second.hello)) continue;  // the node's words are not this agent's
+      if (const std::optional<PlantTime> spoke = listeners_.rival(node, {})) last_words_[node] = *spoke;
+    }
+  }
+  close(id);
 }
 
 void Feed::take_word(Session& session, protocol::Heartbeat heartbeat) {
@@ -258,8 +268,12 @@ bool Feed::yields(Session& session, const ledger::Tables& tables, PlantTime now)
     const bool asks_neighbours = is_new && !holder.empty() && holder != session.hello.address;
     const PlantTime heard = std::max(spoke, asks_neighbours ? listeners_.last_heard(node) : spoke);
     // After a plain restart the old process has hung up and fallen silent at once, and there is nothing to wait for.
+    // But one that has no connection here may also be running, and be heard through another controller.
     const auto is_holder = [&](const auto& other) { return other.second.hello.address == holder; };
-    if (is_new && heard - spoke < timers::kOverdueAfter && std::ranges::none_of(sessions_, is_holder)) continue;
+    const auto last_word = last_words_.find(node);
+    const bool has_hung_up = last_word != last_words_.end() && spoke - last_word->second < timers::kOverdueAfter;
+    const bool has_ended = holder.empty() || (has_hung_up && heard - spoke < timers::kOverdueAfter);
+    if (is_new && has_ended && std::ranges::none_of(sessions_, is_holder)) continue;
     // A process whose very socket another one has got cannot wake up again.
     const bool has_its_socket = net::address_in(holder) == net::address_in(session.hello.address);
     if (now - heard >= (has_its_socket ? timers::kOverdueAfter : timers::kFailAfter)) continue;

@@ -112,6 +112,7 @@ class Feed {
 
   void greet(SessionId id, protocol::Hello hello, ledger::ShortKey key);
   void reject_if_old(const Session& session);
+  void on_hang_up(SessionId id);
   static void take_word(Session& session, protocol::Heartbeat heartbeat);
   void hear(Session& session, const protocol::Beat& beat);
   void keep(Session& session, protocol::Timings timings) const;
@@ -163,6 +164,7 @@ class Feed {
   std::map<SessionId, Session> sessions_;
   std::vector<Session*> owners_;  // by node
   std::vector<bool> may_count_;   // by node: it is a device, or a host of one, so a sink may count its cycles there
+  std::map<NodeIndex, PlantTime> last_words_;  // when a node's agent had last spoken, as it hung up here
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
   std::map<GrantId, PartialStart> partial_starts_;
