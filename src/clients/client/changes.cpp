@@ -135,6 +135,7 @@ std::optional<Change> declared_by(const Field& field, const Plant& plant) {
                               "fallbacks",
                               "exposed",
                               "gap_us",
+                              "host_loss",
                               "booked_hz",
                               "wait_us",
                               "advice",

@@ -195,6 +195,11 @@ class PortCheck {
       return {Verdict::faulty,
               finding("speed", fmt::format("seems to pass {:.0f} Mbit/s, and {:.0f} can be booked", mbps, bookable))};
     }
+    // The further the senders fell behind, the less that bound says. It must not clear a port that passed too little.
+    if (reading_.mbps < (1 - kSpeedError) * bookable) {
+      return {Verdict::unclear,
+              finding("speed", fmt::format("passed only {:.0f} Mbit/s, but the hosts fell behind", reading_.mbps))};
+    }
 
     // The packet that waited took room too, and so did the one that was leaving.
     const auto held = static_cast<std::int64_t>((total.queued_us * mbps + 2 * frame_bits()) / 8);
