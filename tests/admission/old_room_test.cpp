@@ -494,9 +494,9 @@ TEST_F(KeptRate, AcrossAPassiveSwitch) {
   EXPECT_TRUE(runs_after_a_cancel());
 }
 
-class KeptQueue : public KeptRate, public testing::WithParamInterface<bool> {};
+class KeptQueue : public KeptRate, public ::testing::WithParamInterface<bool> {};
 
-INSTANTIATE_TEST_SUITE_P(OfAListAndOfATotal, KeptQueue, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OfAListAndOfATotal, KeptQueue, ::testing::Bool());
 
 // The old grant's proof allows for no frame ahead of its own, and the others' for any number.
 TEST_P(KeptQueue, NoNewcomerLengthensAQueueThatIsTooLongForTheOldGrantAlready) {

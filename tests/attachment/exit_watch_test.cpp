@@ -27,9 +27,15 @@ pid_t start_child() {
   if (child == 0) {
     prctl(PR_SET_DUMPABLE, 0);
     for (const int number : {SIGTERM, SIGABRT}) static_cast<void>(std::signal(number, SIG_DFL));
-    static_cast<void>(std::signal(SIGUSR1, [](int) { _exit(1); }));
+    // A handler would not do, since ThreadSanitizer can put it off for ever in a forked child.
+    sigset_t awaited{};
+    sigemptyset(&awaited);
+    sigaddset(&awaited, SIGUSR1);
+    pthread_sigmask(SIG_BLOCK, &awaited, nullptr);
     close(ready[1]);
-    for (;;) pause();
+    int number = 0;
+    sigwait(&awaited, &number);
+    _exit(1);
   }
   close(ready[1]);
   char nothing = 0;

@@ -94,7 +94,10 @@ class TwoClasses(BedTest):
     def test_a_loop_goes_in_the_small_class_beside_pictures_and_a_flood_that_carries_its_mark(self):
         bed = self.build(running_ring.plant(STALL_US) | SMALL_CLASS)
         ring = running_ring.RunningRing(bed, self.folder).up().run_chains(DEADLINE_US)
-        self.assertEqual(bed.queues("small")["sw-3", "to-edge-1"]["packets"], 0)
+        # Linux gives its own ICMP errors this mark, and sends some while the agents start.
+        at_start = bed.queues("small")["sw-3", "to-edge-1"]["packets"]
+        ring.await_results(SERVERS, 10)
+        self.assertEqual(bed.queues("small")["sw-3", "to-edge-1"]["packets"], at_start)
         ring.run_loop(running_ring.PERIOD_US, DEADLINE_US)
         chains = [*SERVERS, "loop"]
         grants = {chain: ring.status(chain)["grants"] for chain in chains}
@@ -105,7 +108,7 @@ class TwoClasses(BedTest):
         harness.wait_for(lambda: {"sw-1", "sw-3"} <= {node for node, _ in bed.drops("ordinary")}, "full queues")
         ring.await_results(chains, 30)
         small = bed.queues("small")["sw-3", "to-edge-1"]
-        self.assertGreaterEqual(small["packets"], 30)
+        self.assertGreaterEqual(small["packets"], at_start + 30)
         self.assertLess(small["bytes"] / small["packets"], 600)  # so none is of a picture or of the flood
         self.assertEqual((bed.drops("small"), bed.drops()), ({}, {}))
         for chain in chains:
