@@ -88,3 +88,127 @@ The machines mostly waited, and where one was busy it was a single thread with w
 3. **Bytes off the carrier's one thread.** Its default limit costs the campus 6,341 attached chains.
 4. **Frames that use their slack.** Under brief stalls a plain batcher holds 36 to 38 cameras on a lane, and 0.6.0 holds 4 to 12.
 5. **Repairs planned ahead,** in place of rounds that wait for each other.
+
+## With port levels (affabb3c)
+
+**The hosted campus now fits and loads, but a lost room takes 12 to 14 s, and most of its chains are revoked.** This commit has [port levels](port-levels.md), [`assign`](assign.md) and [lighter heartbeats](heartbeats-under-load.md). It does not yet start frames early.
+
+It ran alternately with 0.6.0 on one idle virtual machine of 32 cores. Semicolons separate three seeds of the campus that nobody tuned to, and each ran once.
+They have 1,038; 995; 1,014 servers, about 2,000 switches, and 15,829; 15,216; 15,604 chains. The scripts are the testers' generator and a driver around `bench/scale`, and are not in the repository.
+
+| Live run | Plant | Its 1,000 agents | What it leaves out |
+|---|---|---|---|
+| Assigned | Passive switches with two classes. Hosts, trees and classes are from `assign --hosts 3`. | The real cores, in 16 processes | Attached programs, and so `carry_mbps`. Frames are simulated, on 1% of the chains. |
+| Hosted by hand | One class and one tree. A device has a host in its own room and one next door. | Light | All frames, probes and keep-alives |
+| No hosts | Passive switches with one class. Each device has an agent. | Light | The same |
+
+Each had three controllers with TLS and `--planners 6`. Times are when a client read the event. A room loses its 77; 104; 77 servers silently during a changeover, and keeps its switches.
+**No live run had attached chains,** since these agents have no programs. Light agents could not serve for a hosted room: in a small rehearsal, no repair ever started with them.
+
+### Chains held
+
+These are from `schedule`, with all chains attached. Up to 39 runs shared the cores, some of them with a build, so their times are pessimistic.
+
+| Plant | `carry_mbps` | 0.6.0 | Now | A plan now, mean ms |
+|---|---|---|---|---|
+| Agent switches | Default | 348; 325; 337 | The same | 1.1 to 1.2 |
+| Agent switches | Lifted | 15,761; 15,151; 15,537 | The same | 0.6 |
+| Hosted by hand | Default | No answer in 340 s | 11,866; and twice no answer in 200 s | 11.9 |
+| Hosted by hand | Lifted | No answer in 340 s | 13,536; 13,794; 13,803 | 5.5 to 6.9 |
+| The same, with the small class declared | Lifted | | 14,153; 14,404; 14,550 | 3.1 to 3.6 |
+| The same, with trees and classes from `assign` | Lifted | | 15,809; 15,202; 15,561 | 2.4 to 2.9 |
+| Hosts and trees from `assign`, one class | Lifted | | 15,638; 15,030; 15,362 | 2.7 to 4.0 |
+| **All from `assign`, two classes** | Lifted | | **15,815; 15,204; 15,581** | 1.7 to 2.3 |
+| **The same** | **Default** | | **No answer in 200 s** | |
+
+With the limit lifted, the assigned campus holds 100.3% of what agent switches hold, and the one hosted by hand 86 to 91%. **What the assigned campus holds by default is not known.**
+The assigned campus took `schedule` 86 to 144 s, against 14 to 16 s with agent switches. With two classes a run takes 2.5 to 4.3 times the sum of its plans, and with one class at most 1.5 times. We did not trace that.
+
+### How long it took, beside the limit
+
+| Job | 0.6.0 | Now | Limit | How the limit is counted |
+|---|---|---|---|---|
+| Load, assigned | | **42.0**; 15.8; 13.8 s | 1.8 s | Up to 35 core-seconds of plans in `schedule` over 32 cores, and the first section's 0.7 s to apply them |
+| Load, hosted by hand: running when we stopped it at 30 s | 2,603; 3,229; 2,968 | 11,201; 11,902; 10,832 | 4.1 s | The same, with 108 core-seconds |
+| Load, no hosts | 7.5; 6.2; 7.1 s | **11.6**; 6.2; **11.3** s | 1.0 s | The first section's searches, over 32 cores |
+| A room, assigned | | **13.8; 12.4; 12.3 s** | 0.95 s | The final verdict and one entry, as in the first section |
+| A room, no hosts | 5.2; 5.0; 5.1 s | **8.5**; 5.0; **7.5** s | 0.95 s | The same |
+
+### Phases
+
+Seconds until half, 90% and all of the chains had passed. In every load, `running` followed `admitted` by 0.1 s or less at each of these marks. No run had an election.
+
+| | Chains | First seed | Second | Third |
+|---|---|---|---|---|
+| Load, assigned: running | 15,806; 15,207; 15,578 | 3.3 / 10.2 / 42.0 | 3.4 / 10.3 / 15.8 | 3.3 / 9.7 / 13.8 |
+| Load, no hosts, 0.6.0 | 15,661; 15,162; 15,473 | 1.9 / 3.7 / 7.5 | 1.7 / 3.2 / 6.2 | 2.1 / 3.8 / 7.1 |
+| Load, no hosts, now | 15,812; 15,210; 15,577 | 3.2 / 6.0 / 11.6 | 2.8 / 5.4 / 6.2 | 2.8 / 5.3 / 11.3 |
+| Room, assigned: displaced | 1,152; 1,483; 1,260 | 0.40 / 0.40 / 0.40 | 0.43 / 0.44 / 0.44 | 0.38 / 0.43 / 0.44 |
+| First given a new grant, or revoked | | 9.6 / 13.0 / 13.8 | 8.3 / 12.2 / 12.4 | 6.9 / 12.2 / 12.2 |
+| Running or revoked | | 9.6 / 13.0 / 13.8 | 8.3 / 12.2 / 12.4 | 6.9 / 12.2 / 12.3 |
+| Room, no hosts, 0.6.0: running or revoked | 1,093; 1,316; 1,198 | 3.0 / 3.3 / 5.2 | 1.5 / 1.7 / 5.0 | 1.8 / 2.4 / 5.1 |
+| Room, no hosts, now | 1,096; 1,330; 1,213 | 2.5 / 5.6 / 8.5 | 2.4 / 2.6 / 5.0 | 2.1 / 5.6 / 7.5 |
+
+| Room | Revoked | Chains past the 2 s |
+|---|---|---|
+| Assigned | **877; 1,168; 966,** or 76 to 79% | 888; 1,305; 1,131 |
+| No hosts, 0.6.0 | 457; 960; 481 | 811; 64; 438 |
+| No hosts, now | 183; **1,083**; 95 | 749; **1,173; 762** |
+
+We did not ask `schedule` how many of them had to go. The rooms of 0.6.0 are slower here than in the first section, which had another seed, and timed inside the controllers.
+
+### What the machines did
+
+Cores in use, up to the 90%. Each kind of planner is summed over its threads. Disks and bytes sent were not measured.
+
+| | The leader | Its busiest threads | All three controllers | The machine was idle |
+|---|---|---|---|---|
+| Load, assigned | 4.4 to 4.6 | Background planners 1.4 to 1.5, repair 0.9 to 1.1, admission 0.8 | 13 to 14 | 28 to 34% |
+| Load, hosted by hand, 0.6.0 | 2.4 to 2.7 | Background 1.5 to 1.8 | 8 | 71 to 72% |
+| The same, now | 3.3 to 3.7 | Background 1.7 to 2.0 | 10 to 11 | 61 to 64% |
+| Load, no hosts, 0.6.0 | 4.0 to 4.4 | Background 1.3 to 1.6, `controller` 0.5, repair at most 0.7 | 12 to 13 | 54 to 56% |
+| The same, now | 6.2 to 6.5 | **Repair 2.0 to 2.2,** background 1.7, admission 0.9 to 1.0 | 18 to 19 | 34 to 37% |
+| Room, assigned | 6.0 to 6.8 | Repair 3.2 to 4.0, admission 1.5 to 1.7, `controller` 0.6 | | |
+| Room, no hosts, 0.6.0 | 4.2 to 5.5 | Repair 2.3 to 3.0, admission 0.9 to 1.5 | | |
+| The same, now | 5.5 to 6.3 | Repair 2.7 to 3.4, admission 1.3 to 1.8 | | |
+
+In a room, the leader's threads together waited for a core for 0.3 to 1.0 s in each second, and in an assigned load for 1.6 to 1.8.
+In the assigned rooms, 0.5% of the agents' polls were over 10 ms late, and the worst 55 ms.
+
+### Why the last were last
+
+No profile was taken, so the causes are inferred from the threads and the events.
+
+| Job | What we saw | Likely cause | Kind |
+|---|---|---|---|
+| Load, assigned | In the worst tail of 32 s, the busiest kind of thread took 1.2 cores in all three controllers together. Only 23 chains were not admitted. | As before, a batch with a refusal tries order after order on one thread. | Waiting for others |
+| Load, hosted by hand | The background planners took 5.6 to 5.9 cores at the end, and most of the machine was idle. | Refusals, on the few threads that may plan them | More work |
+| Load, no hosts | The repair planners take two cores, though nothing has failed. | Each follows every booking, and a booking now moves levels. | More work |
+| Room, assigned | All are displaced by 0.44 s, and run almost as soon as they are planned. The repair planners spend 39 to 50 core-seconds, or over 30 ms a chain. Of the last 50, all were camera streams, and 50; 17; 40 were revoked. | Searches that find nothing, for each set of hosts | More work |
+
+### What to do next
+
+1. **Find why a hosted room revokes three chains in four.** Compare it with `schedule`. The fault may be in the repair, or in spare hosts that have no room.
+2. **Bound a repair's searches, or plan them ahead.** Even spread over all 32 cores, today's work would take 1.2 to 1.6 s.
+3. **Make refusals cheap.** They probably make the loads' tails, and keep us from knowing what the default `carry_mbps` holds.
+4. **Work a booking's levels out once,** and not in each planner. Up to the 90%, the load without hosts takes 1.4 to 1.7 times as long as in 0.6.0.
+5. **Give the rig's agents programs,** so that a live campus can have attached chains.
+
+### The steelworks
+
+`hollowmere bench --seed 8377` ran in the same turns, and passed all its checks. No median is worse than the worst run of 0.6.0.
+
+| Figure | 0.6.0 | affabb3c |
+|---|---|---|
+| Chains held, tree | 4,492; 4,496; 4,522 | 4,497; 4,524; 4,503 |
+| Ring | 1,151; 1,155; 1,156 | 1,153; 1,165; 1,154 |
+| Line | 1,161; 1,149; 1,146 | 1,150; 1,153; 1,153 |
+| Outage p99 in ms, one node | 80; 80; 80 | 80; 90; 80 |
+| Eight nodes and the leader | 110; 110; 120 | 110; 120; 100 |
+| A switch | 140; 140; 130 | 140; 140; 130 |
+| Forty nodes | 160; 140; 150 | 150; 150; 150 |
+| Median wait for `admitted`, ms | 2.17; 1.95; 2.07 | 1.96; 2.00; 2.10 |
+| Median wait for `running`, ms | 4.94; 4.45; 5.02 | 5.24; 4.65; 4.81 |
+| Decisions a second | 21,466; 24,369; 24,477 | 23,961; 23,081; 24,884 |
+| Their p99, ms | 64; 55; 51 | 50; 111; 55 |
+| Refused | 3; 2; 9 | 0; 7; 7 |
