@@ -3,7 +3,20 @@
 At 0.6.0, `.ci/run` took 43 to 56 minutes on 32 cores. Tests were two thirds of a build, and clang-tidy cost as much as another build. Each Python module claimed six
 cores, and the sanitized builds' real-time tests ran one build after the other, at the end. [The earlier steps](ci.md) still hold.
 
-The figures are seconds of processor time, single runs, on a machine with a load of 70 to 140. **The whole run had not been timed when this was written.**
+The figures are seconds of processor time, single runs, on a machine with a load of 70 to 140.
+
+## The whole run
+
+On 706a4295 most objects were in the cache, about half of clang-tidy's passes were remembered, and no test's was. That is how a change of the ledger's code finds it.
+
+| Step | Seconds | From |
+|---|---|---|
+| Three builds | 61 | 0 |
+| Lint | 354 | 61 |
+| Tests in real time | 547 | 61 |
+| Tests that only compute | 1,200 | 61 |
+
+**So such a change misses the 15 minutes,** and the tests that run alone come on top. ASan's seeds and scripts are most of the longest step.
 
 ## What each change gains by itself
 
