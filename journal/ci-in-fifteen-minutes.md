@@ -15,8 +15,9 @@ On 706a4295 most objects were in the cache, about half of clang-tidy's passes we
 | Lint | 354 | 61 |
 | Tests in real time | 547 | 61 |
 | Tests that only compute | 1,200 | 61 |
+| Tests that run alone | 33 | 1,261 |
 
-**So such a change misses the 15 minutes,** and the tests that run alone come on top. ASan's seeds and scripts are most of the longest step.
+**So such a change takes 22 minutes, and misses the aim of 15.** ASan's seeds and scripts are most of the longest step.
 
 ## What each change gains by itself
 
