@@ -86,3 +86,15 @@ The tester's own wrong guess: chains stayed revoked after three early runs with 
 - Restores, `recover`, going back to 0.6.0, wrong clocks, a real loss of power, and devices that answer pings.
 - A spare that has the first machine's own address.
 - Triggers, recipes, late frames and `deliver_at_us`, which are not built.
+
+## Repeated after the last fixes
+
+The same load and checker ran twice more on b2728ca8, for 90 s each, with passive switches, the small class, hosted devices and early frames. CI ran beside them, and the host stalled for up to 119 ms.
+They had 1,886 changing requests and 7,094 reads. No decision was lost, nothing was overbooked or doubled, and the slowest repair took 1.38 s. Ten of 29,057 frames on healthy paths were missed, all in stalls of the host.
+
+| Departure | Scene | Traced |
+|---|---|---|
+| One cycle had no turn and no word, and the next turn's `missed` did not match | A timed change of a chain with state was cancelled 12 ms after its instant. | No. It resembles N2360. |
+| One `turn.missed` of 1,427 did not match | The stage had just moved. | No. One such was seen before. |
+
+The scene of N2382 served a PLC twice in 0 of 12 tries.

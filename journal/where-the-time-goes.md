@@ -124,6 +124,9 @@ These are from `schedule`, with all chains attached. Up to 39 runs shared the co
 With the limit lifted, the assigned campus holds 100.3% of what agent switches hold, and the one hosted by hand 86 to 91%. **What the assigned campus holds by default is not known.**
 The assigned campus took `schedule` 86 to 144 s, against 14 to 16 s with agent switches. With two classes a run takes 2.5 to 4.3 times the sum of its plans, and with one class at most 1.5 times. We did not trace that.
 
+A smaller campus does answer: `generate --topology campus --edge-nodes 400 --hosted --attached --seed 9001`, on b2728ca8. Of 6,000 chains it holds 5,852 as generated, and **4,566 with the default `carry_mbps`**, at 7.6 ms a plan.
+The first run took 14 s for 1.7 s of plans, and its profile is that of searches. So the rest probably goes into explaining its 148 refusals, at 80 ms each.
+
 ### How long it took, beside the limit
 
 | Job | 0.6.0 | Now | Limit | How the limit is counted |

@@ -159,11 +159,13 @@ static size_t bytes_of(const UA_Variant* value) {
   return is_byte_string(value) ? 0 : value->type->memSize * (UA_Variant_isScalar(value) ? 1 : value->arrayLength);
 }
 
-/* If the session has ended, open62541 opens another for the next request. */
+/* If the session or its channel has ended, open62541 opens another for the next request. */
 static UA_StatusCode read_variable(const struct plc* plc, size_t index, UA_Variant* value) {
   UA_StatusCode status = UA_STATUSCODE_BADSESSIONCLOSED;
-  for (int sessions = 0; has_lost_session(status) && sessions < MOST_SESSIONS_FOR_A_READ; ++sessions)
+  for (int sessions = 0; sessions < MOST_SESSIONS_FOR_A_READ; ++sessions) {
     status = UA_Client_readValueAttribute(plc->client, plc->writes[index].nodeId, value);
+    if (!has_lost_session(status) && status != UA_STATUSCODE_BADSECURECHANNELCLOSED) break;
+  }
   return status;
 }
 
