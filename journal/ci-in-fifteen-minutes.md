@@ -18,6 +18,7 @@ On 706a4295 most objects were in the cache, about half of clang-tidy's passes we
 | Tests that run alone | 33 | 1,261 |
 
 **So such a change takes 22 minutes, and misses the aim of 15.** ASan's seeds and scripts are most of the longest step.
+With only two tests and some pages changed, the run took 519 s.
 
 ## What each change gains by itself
 
