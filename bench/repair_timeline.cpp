@@ -20,7 +20,7 @@
 
 #include "format/read.h"
 #include "ledger/decider.h"
-#include "ledger/roster.h"
+#include "ledger/grants/roster.h"
 #include "model/timers.h"
 #include "repair/rehearsal.h"
 #include "repair/service.h"

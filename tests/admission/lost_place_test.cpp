@@ -1,7 +1,7 @@
 // N2323: a revoked chain that is put again gets the place that it has lost, if that is still free.
 
 #include "bench.h"
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 
 namespace hollowmere::admission {
 namespace {

@@ -1,6 +1,6 @@
 // The room that is kept during a changeover's trial, in case that is taken back.
 
-#include "ledger/old_room.h"
+#include "ledger/changes/old_room.h"
 #include "admission/plant_change.h"
 #include "admission/starts.h"
 #include "bench.h"

@@ -48,13 +48,13 @@ endfunction()
 
 plant_bug_in_changes(unheard_cancel draft.cpp "!chain.aborting.empty() && has_confirmed(tables, chain)" "true"
                      "may still make it")
-plant_bug_in_changes(unheard_stop orders.cpp "|| !has_confirmed(tables, chain, *holding.spec)"
+plant_bug_in_changes(unheard_stop grants/orders.cpp "|| !has_confirmed(tables, chain, *holding.spec)"
                      "|| (false && has_confirmed(tables, chain))" "may send on it")
-plant_bug_in_changes(untried_commit candidate.cpp "is_whole && has_passed(*version)" "is_whole" "untried model")
-plant_bug_in_changes(early_retire decision.cpp "|| wish.is_paired || is_gone" "|| is_gone || true" "half made")
-plant_bug_in_changes(lost_retire request.cpp "wish.is_met &= changes[wish.candidate->change].has_put"
+plant_bug_in_changes(untried_commit changes/candidate.cpp "is_whole && has_passed(*version)" "is_whole" "untried model")
+plant_bug_in_changes(early_retire requests/decision.cpp "|| wish.is_paired || is_gone" "|| is_gone || true" "half made")
+plant_bug_in_changes(lost_retire requests/request.cpp "wish.is_met &= changes[wish.candidate->change].has_put"
                      "wish.is_met = true" "a retire does not hold")
-plant_bug_in_changes(endless_abort change.cpp "if (event.kind == Event::confirmed)" "if (false)" "is stuck")
+plant_bug_in_changes(endless_abort changes/change.cpp "if (event.kind == Event::confirmed)" "if (false)" "is stuck")
 
 # The sequences again, with copies that have a bug of release 0.5.0. The further arguments are those copies.
 function(plant_bug_in_sequences name scene symptom)
@@ -70,10 +70,10 @@ copy_with_bug(n1503_edit admission/plan_request.cpp "&& may_be_taken_back(reques
 set(edit_without_spares ${copy})
 copy_with_bug(n1503 planner/detour.cpp "if (job == jobs.end()) return {}" "if (job == jobs.end()) __builtin_abort()")
 plant_bug_in_sequences(n1503 hosted crashes ${edit_without_spares} ${copy})
-copy_with_bug(n1505 ledger/changes.cpp "if (!change || (being_made_ != 0 && being_made_ != own.change)) return"
+copy_with_bug(n1505 ledger/changes/changes.cpp "if (!change || (being_made_ != 0 && being_made_ != own.change)) return"
               "if (!change) __builtin_abort()")
 plant_bug_in_sequences(n1505 tight crashes ${copy})
 set(is_rehearsed "chain.timed && chain.timed->version && *chain.timed->version->spec == *chain.committed.spec")
-copy_with_bug(n1524 ledger/candidate.cpp "chain.committed.is_candidate = false"
+copy_with_bug(n1524 ledger/changes/candidate.cpp "chain.committed.is_candidate = false"
               "chain.committed.is_candidate = false, ${is_rehearsed} ? withdraw(tables, chain, chain.timed) : void()")
 plant_bug_in_sequences(n1524 tight "by no door" ${copy})

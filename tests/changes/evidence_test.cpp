@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "changes/fixture.h"
-#include "ledger/orders.h"
+#include "ledger/grants/orders.h"
 
 namespace hollowmere::ledger {
 namespace {

@@ -15,7 +15,7 @@
 
 #include "base/codec.h"
 #include "changes/two_lines.h"
-#include "ledger/orders.h"
+#include "ledger/grants/orders.h"
 
 namespace hollowmere::ledger {
 namespace {

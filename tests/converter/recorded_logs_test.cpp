@@ -15,8 +15,8 @@
 #include "converter/frozen/ledger/ledger.h"
 #include "converter/frozen/ledger/log_entry.h"
 #include "converter/old_ledger.h"
+#include "ledger/grants/lifecycle.h"
 #include "ledger/ledger.h"
-#include "ledger/lifecycle.h"
 #include "replica/file.h"
 
 namespace hollowmere::converter {

@@ -3,7 +3,7 @@
 
 #include "health/judge_deaths.h"
 #include "job_pool/mirror.h"
-#include "ledger/programs.h"
+#include "ledger/failures/programs.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::health {

@@ -1,4 +1,4 @@
-#include "ledger/archive.h"
+#include "ledger/store/archive.h"
 
 #include <thread>
 

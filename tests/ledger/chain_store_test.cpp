@@ -1,4 +1,4 @@
-#include "ledger/chain_store.h"
+#include "ledger/store/chain_store.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/grants/lifecycle.h"
 #include "ledger/ledger.h"
-#include "ledger/lifecycle.h"
 #include "support/obedient_agents.h"
 #include "support/small_plant.h"
 

@@ -1,4 +1,4 @@
-#include "ledger/freed_room.h"
+#include "ledger/grants/freed_room.h"
 
 #include <gtest/gtest.h>
 

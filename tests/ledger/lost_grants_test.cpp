@@ -1,6 +1,6 @@
 // After a restore, which agents a grant across passive switches waits for.
 
-#include "ledger/lost_grants.h"
+#include "ledger/grants/lost_grants.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 
 #include "ledger/fingerprint.h"
 #include "ledger/fixture.h"
-#include "ledger/forgetting.h"
+#include "ledger/store/forgetting.h"
 
 namespace hollowmere::ledger {
 namespace {

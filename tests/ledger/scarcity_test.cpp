@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/scarcity.h"
+#include "ledger/failures/scarcity.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::ledger {

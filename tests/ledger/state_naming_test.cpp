@@ -1,8 +1,8 @@
-#include "ledger/state_naming.h"
+#include "ledger/grants/state_naming.h"
 
 #include <gmock/gmock.h>
 
-#include "ledger/state_rules.h"
+#include "ledger/grants/state_rules.h"
 #include "model/state.h"
 #include "model/state_names.h"
 #include "support/small_plant.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 
 namespace hollowmere::repair {
 namespace {

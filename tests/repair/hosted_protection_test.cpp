@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
-#include "ledger/ways_around.h"
+#include "ledger/failures/ways_around.h"
 #include "model/hosted.h"
 
 namespace hollowmere::repair {

@@ -4,7 +4,7 @@
 
 #include "admission/other_plant.h"
 #include "fixture.h"
-#include "ledger/hit.h"
+#include "ledger/failures/hit.h"
 #include "repair/what_if.h"
 #include "support/known.h"
 

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
-#include "ledger/turns.h"
+#include "ledger/grants/turns.h"
 
-#include "ledger/orders.h"
+#include "ledger/grants/orders.h"
 
 namespace hollowmere::repair {
 namespace {

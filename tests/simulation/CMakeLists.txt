@@ -155,7 +155,7 @@ if(NOT SANITIZE)
   set(quick ${plain} attached)
   plant_bug(answer_before_sync replica/core_log.cpp "log_.put(std::move(entry))"
             "log_.put(std::move(entry)), consensus_->persisted(log_.last())" "before a majority had synced")
-  plant_bug(no_recheck ledger/admission.cpp "if (book_all(grants))"
+  plant_bug(no_recheck ledger/requests/admission.cpp "if (book_all(grants))"
             "if (std::ranges::count_if(grants, [&](const GrantPtr& grant) { return occupancy_.book(grant); }) >= 0)"
             "overbooks")
   plant_bug(thin_reserve model/reserve.cpp "sums[slot] + amount" "std::max(std::int64_t{sums[slot]}, amount)"
@@ -166,28 +166,28 @@ if(NOT SANITIZE)
   plant_bug(long_queue model/queues.cpp "flow.allowance_us = segment.allowance_us();"
             "flow.allowance_us = 2 * segment.allowance_us();"
             "overbooks the segment's allowance" --passive --with full_plant)
-  plant_bug(forgotten_spec ledger/need.cpp "need = need_of_version(tables, *one)"
+  plant_bug(forgotten_spec ledger/failures/need.cpp "need = need_of_version(tables, *one)"
             "need = one->is_candidate ? need_of_version(tables, *one) : std::nullopt" "the spec that has the frames"
             --waiting-moves)
-  plant_bug(fresh_seconds ledger/lifecycle.cpp "return is_running_out ||" "return (is_running_out && false) ||"
+  plant_bug(fresh_seconds ledger/grants/lifecycle.cpp "return is_running_out ||" "return (is_running_out && false) ||"
             "have begun again" --with link_silent node_silent agent_killed loading)
-  plant_bug(endless_need ledger/repair.cpp "has_time && !is_current" "has_time || is_current" "again and again in vain"
+  plant_bug(endless_need ledger/failures/repair.cpp "has_time && !is_current" "has_time || is_current" "again and again in vain"
             --readmissions)
   plant_bug(first_served repair/queue.cpp "if (hit.turn() <= tasks.front().turn())" "if (true)"
             "it comes before the repair"
             --readmissions)
-  plant_bug(unconfirmed_cancel ledger/changes.cpp "tally.aborting == 0" "true" "that is not in force"
+  plant_bug(unconfirmed_cancel ledger/changes/changes.cpp "tally.aborting == 0" "true" "that is not in force"
             --with attached move cancel hall_cut_off ${plain})
-  plant_bug(unconfirmed_retire ledger/orders.cpp "end_of_term(was) != end_of_term(*is)" "was.until_us != is->until_us"
+  plant_bug(unconfirmed_retire ledger/grants/orders.cpp "end_of_term(was) != end_of_term(*is)" "was.until_us != is->until_us"
             "that is not in force" --with attached hall_cut_off ${plain})
-  plant_bug(early_release ledger/candidate.cpp "chain.committed.has_frames = false"
+  plant_bug(early_release ledger/changes/candidate.cpp "chain.committed.has_frames = false"
             "chain.committed.has_frames = false, drain_all(chain.committed, at_us)" "has lost its old room"
             --with attached move ${plain})
-  plant_bug(untried_program ledger/checks.cpp "std::tie(one.program, one.out_bytes," "std::tie(one.out_bytes,"
+  plant_bug(untried_program ledger/changes/checks.cpp "std::tie(one.program, one.out_bytes," "std::tie(one.out_bytes,"
             "has answered no frame" --with attached move broken_model ${plain})
-  plant_bug(half_made_change ledger/candidate.cpp "if (candidate.previous) undo_edit" "if (false) undo_edit"
+  plant_bug(half_made_change ledger/changes/candidate.cpp "if (candidate.previous) undo_edit" "if (false) undo_edit"
             "by what clients were told" --with changeover move cancel loading ${plain})
-  plant_bug(fickle_timed_change ledger/change.cpp "if (change.state == ChangeState::armed) return"
+  plant_bug(fickle_timed_change ledger/changes/change.cpp "if (change.state == ChangeState::armed) return"
             "if (change.state == ChangeState::armed && !change.at) return" "is aborted without a cause"
             --with timed_change ${quick})
   plant_bug(forgotten_result state/keeper.cpp "kept_ = std::move(next)"

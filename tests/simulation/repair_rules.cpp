@@ -1,7 +1,7 @@
 #include "simulation/repair_rules.h"
 
 #include "job_pool/mirror.h"
-#include "ledger/hit.h"
+#include "ledger/failures/hit.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/timers.h"

@@ -4,7 +4,7 @@
 
 #include "admission/healing.h"
 #include "job_pool/mirror.h"
-#include "ledger/drained_hosts.h"
+#include "ledger/failures/drained_hosts.h"
 #include "replica/tally.h"
 #include "simulation/accounting.h"
 #include "simulation/booked_times.h"

@@ -1,6 +1,6 @@
 #include <array>
 
-#include "ledger/change.h"
+#include "ledger/changes/change.h"
 #include "simulation/scenes.h"
 
 namespace hollowmere::simulation {

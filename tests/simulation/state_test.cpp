@@ -5,7 +5,7 @@
 #include <set>
 
 #include "admission/plant_change.h"
-#include "ledger/state_rules.h"
+#include "ledger/grants/state_rules.h"
 #include "simulation/tracker_script.h"
 
 namespace hollowmere::simulation {

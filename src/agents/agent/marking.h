@@ -12,9 +12,9 @@ namespace hollowmere::agent {
 // Says on which ways, and for how long, the carrier may give real frames the reserved mark.
 //
 // The ledger does not wait for a sender that it takes for failed before it gives that sender's room away
-// (ledger/freed_room.h). So an agent marks nothing once it has been stalled, or a way has been silent, for nearly as
-// long as such a verdict takes. It begins again only when a controller serves it. Meanwhile its frames go as ordinary
-// traffic. An agent that has only lost its controllers goes on marking.
+// (ledger/grants/freed_room.h). So an agent marks nothing once it has been stalled, or a way has been silent, for
+// nearly as long as such a verdict takes. It begins again only when a controller serves it. Meanwhile its frames go as
+// ordinary traffic. An agent that has only lost its controllers goes on marking.
 class Marking {
  public:
   // A way by the direction that leaves here, and the local time since which it has been silent.

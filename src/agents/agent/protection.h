@@ -22,7 +22,7 @@ class ProtectionSwitch {
   // dead one. Call it at each tick, and when a program comes, goes or fails.
   //
   // A new spec's frames go to no fallback while the program has lived through none of them. A mistyped recipe would
-  // kill that copy too, which the old spec and other chains need (ledger/deadly_trial.h).
+  // kill that copy too, which the old spec and other chains need (ledger/changes/deadly_trial.h).
   void check_programs(const ProgramWatch& programs, const ChecklistFacts& facts, const dataplane::Moment& now);
   void receive(const protocol::DefectNotice& notice, const dataplane::Moment& now);
 

@@ -18,8 +18,8 @@ inline bool brings_its_stints(const protocol::HoldingView& holding) {
   return holding.phase == Phase::active || (holding.phase == Phase::installing && !holding.is_repair);
 }
 
-// Which instances are this agent's to serve at each hosted source and sink (ledger/stints.h). An end without stints has
-// no other host. What lies before its first stint must be served before that begins.
+// Which instances are this agent's to serve at each hosted source and sink (ledger/grants/stints.h). An end without
+// stints has no other host. What lies before its first stint must be served before that begins.
 class Stints {
  public:
   // What waits for `is_unsure_of` to end tries again after so long.

@@ -94,11 +94,11 @@ struct Holding {
   Checklist checklist;
   Purpose purpose = Purpose::none;  // of the migration that made it
   Flaw flaw = Flaw::none;
-  bool yields_turn = false;  // see ledger/turns.h
+  bool yields_turn = false;  // see ledger/grants/turns.h
   // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
   Micros stays_until_us = 0;
-  bool is_flagged = false;   // a repair that the final solve of its failure may take back (ledger/hit.h)
-  bool awaits_room = false;  // its segments need room that a sender may still be using (ledger/freed_room.h)
+  bool is_flagged = false;   // a repair that the final solve of its failure may take back (ledger/failures/hit.h)
+  bool awaits_room = false;  // its segments need room that a sender may still be using (ledger/grants/freed_room.h)
   TAGS(id = 1, generation = 2, spec = 3, grant = 4, phase = 5, start_us = 6, stop_us = 7, twin = 8, repairs = 9,
        superseded = 10, avoidable = 11, is_held = 12, is_candidate = 13, is_reported = 14, stopped_us = 15,
        checklist = 16, from_us = 18, until_us = 19, purpose = 61, flaw = 70, yields_turn = 79, stays_until_us = 120,
@@ -123,7 +123,7 @@ struct HostedEnd {
   TAGS(device = 1, is_source = 2);
 };
 
-// One host alone serves the end, from that instance until the next stint's (ledger/stints.h).
+// One host alone serves the end, from that instance until the next stint's (ledger/grants/stints.h).
 struct Stint {
   HostedEnd end;
   NodeIndex host = 0;
@@ -218,9 +218,9 @@ struct Version {
   Micros gap_us = 0;                // the longest that the loss of any other part can cause
   bool protection_missing = false;  // it has less than it asks for
   // While protection is missing: the grants and fallbacks that last gave it all. No search is sure to find them again.
-  // While it is displaced or revoked: the place that it has lost (ledger/home.h).
+  // While it is displaced or revoked: the place that it has lost (ledger/failures/home.h).
   std::vector<GrantPtr> former_grants;
-  std::vector<GrantPtr> home;  // see ledger/home.h
+  std::vector<GrantPtr> home;  // see ledger/failures/home.h
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
@@ -243,7 +243,7 @@ struct Version {
 // A change is named by the first revision that it made.
 using ChangeId = Revision;
 
-// ledger/change.h has the transitions.
+// ledger/changes/change.h has the transitions.
 enum class ChangeState : std::uint8_t { preparing, armed, trial, committed, aborting, aborted };
 
 std::string_view name_of(ChangeState state);
@@ -308,7 +308,7 @@ struct FailedChange {
   TAGS(spec_revision = 1, why = 2);
 };
 
-// The place of a chain whose room has been taken by the changeover that retires it (ledger/old_room.h).
+// The place of a chain whose room has been taken by the changeover that retires it (ledger/changes/old_room.h).
 struct OldRoom {
   ChangeId change = 0;
   std::vector<GrantPtr> grants;  // that it gets back after an abort; they are not booked
@@ -329,7 +329,7 @@ struct ChainRecord {
   std::optional<std::shared_ptr<const FailedChange>> failed_change;  // until the next put
   bool is_successor = false;  // its client is going to retire other chains once it runs, and it has not run since
 
-  Revision order = 0;                  // the revision at which its sources last got another order (ledger/orders.h)
+  Revision order = 0;  // the revision at which its sources last got another order (ledger/grants/orders.h)
   std::vector<NodeIndex> unconfirmed;  // the sources that have yet to confirm it; ascending
   std::vector<ChangeId> aborting;      // the changes that are `aborted` once they have
 
@@ -343,7 +343,7 @@ struct ChainRecord {
   GrantId served_grant = 0;
   std::vector<StateWitness> state_witnesses;  // since then, for the sinks that still keep states
   std::vector<StateClaim> state_claims;       // since then, the last for each sink
-  // Of the specs that it has now, and then of the last few that it has had since then (ledger/state_naming.h).
+  // Of the specs that it has now, and then of the last few that it has had since then (ledger/grants/state_naming.h).
   std::vector<StateNames> state_names;
   // The committed spec worked when it last had the frames, so a spec on trial must leave states that fit it.
   bool spares_old_states = false;

@@ -1,7 +1,7 @@
 #pragma once
 
 // What has yet to be tried on a grant of an attached chain. The agents report facts about each entry, and
-// ledger/checks.h alone draws conclusions from them.
+// ledger/changes/checks.h alone draws conclusions from them.
 
 #include <cstdint>
 #include <string>

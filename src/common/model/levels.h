@@ -134,7 +134,7 @@ class Levels {
   mutable std::optional<absl::flat_hash_map<ResourceIndex, ResourceIndex>> blamed_;
 };
 
-// What is booked, together with what has been freed but may still be flowing (ledger/freed_room.h).
+// What is booked, together with what has been freed but may still be flowing (ledger/grants/freed_room.h).
 struct LevelsInUse {
   Levels levels;
   absl::flat_hash_set<std::shared_ptr<const void>> freed;  // each is booked with its address for a key

@@ -295,8 +295,8 @@ struct AskConfirm {
   TAGS(chain = 1, order = 2, generation = 3);
 };
 
-// The messages before this one have removed all grants that were freed by that revision (ledger/freed_room.h). The
-// agent answers with Vacated when their last frames have had so long to arrive.
+// The messages before this one have removed all grants that were freed by that revision (ledger/grants/freed_room.h).
+// The agent answers with Vacated when their last frames have had so long to arrive.
 struct AskVacate {
   Revision revision = 0;
   Micros travel_us = 0;

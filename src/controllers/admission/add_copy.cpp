@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "format/limits.h"
-#include "ledger/state_rules.h"
+#include "ledger/grants/state_rules.h"
 #include "model/graph.h"
 #include "model/state_copy.h"
 

@@ -6,8 +6,8 @@
 #include "admission/make_room.h"
 #include "admission/weight.h"
 #include "base/codec.h"
-#include "ledger/conditions.h"
 #include "ledger/internal_error.h"
+#include "ledger/requests/conditions.h"
 #include "model/timers.h"
 
 namespace hollowmere::admission {

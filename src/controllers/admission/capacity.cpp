@@ -9,7 +9,7 @@
 #include "base/sorted.h"
 #include "format/limits.h"
 #include "job_pool/mirror.h"
-#include "ledger/drained_hosts.h"
+#include "ledger/failures/drained_hosts.h"
 #include "model/graph.h"
 #include "repair/rehearsal.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/lifecycle.h"
+#include "ledger/grants/lifecycle.h"
 #include "model/graph.h"
 
 namespace hollowmere::admission {

@@ -5,8 +5,8 @@
 #include <tuple>
 
 #include "analysis/service.h"
+#include "ledger/failures/ways_around.h"
 #include "ledger/ledger.h"
-#include "ledger/ways_around.h"
 #include "model/graph.h"
 #include "model/protection.h"
 #include "model/routed_way.h"

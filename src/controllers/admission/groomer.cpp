@@ -6,7 +6,7 @@
 #include "admission/healing.h"
 #include "admission/merging.h"
 #include "admission/plan_request.h"
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 
 namespace hollowmere::admission {
 namespace {

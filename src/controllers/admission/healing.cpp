@@ -5,7 +5,7 @@
 
 #include "admission/make_room.h"
 #include "admission/shuffle.h"
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 #include "model/protection.h"
 #include "repair/protect_again.h"
 

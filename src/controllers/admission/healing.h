@@ -12,7 +12,7 @@ namespace hollowmere::admission {
 inline constexpr Micros kWaitToRestore = 2 * kSecond;
 
 enum class Scope : std::uint8_t {
-  homecoming,  // chains that lack something go home (ledger/home.h), and those in their way make way
+  homecoming,  // chains that lack something go home (ledger/failures/home.h), and those in their way make way
   all,         // also searches for other places, and shortens paths and gaps
 };
 

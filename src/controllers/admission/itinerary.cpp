@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 
 namespace hollowmere::admission {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "admission/add_copy.h"
-#include "ledger/state_rules.h"
+#include "ledger/grants/state_rules.h"
 
 namespace hollowmere::admission {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "admission/booking.h"
 #include "base/containment.h"
-#include "ledger/moves.h"
+#include "ledger/requests/moves.h"
 #include "model/walk.h"
 #include "planner/grant_search.h"
 

@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include "admission/booking.h"
-#include "ledger/home.h"
+#include "ledger/failures/home.h"
 #include "planner/grant_search.h"
 #include "repair/protect_again.h"
 

@@ -15,8 +15,8 @@
 #include "api/timed.h"
 #include "api/timings.h"
 #include "base/wall_clock.h"
-#include "ledger/shared_copies.h"
-#include "ledger/state_rules.h"
+#include "ledger/failures/shared_copies.h"
+#include "ledger/grants/state_rules.h"
 #include "ledger/suspension.h"
 #include "model/waits.h"
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <ranges>
 
-#include "ledger/history.h"
+#include "ledger/store/history.h"
 
 namespace hollowmere::api {
 

@@ -17,7 +17,7 @@
 #include "api/writes.h"
 #include "format/write.h"
 #include "format/write_host_loss.h"
-#include "ledger/roster.h"
+#include "ledger/grants/roster.h"
 #include "model/graph.h"
 #include "model/passive.h"
 #include "model/protection.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <set>
 
-#include "ledger/programs.h"
+#include "ledger/failures/programs.h"
 #include "model/occupancy.h"
 
 namespace hollowmere::api {

@@ -4,8 +4,8 @@
 #include <iterator>
 
 #include "feed/ways_view.h"
-#include "ledger/duty.h"
-#include "ledger/state_rules.h"
+#include "ledger/grants/duty.h"
+#include "ledger/grants/state_rules.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/protection.h"

@@ -8,7 +8,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "feed/agent_view.h"
-#include "ledger/lifecycle.h"
+#include "ledger/grants/lifecycle.h"
 #include "model/chain_diff.h"
 #include "model/graph.h"
 #include "model/hosted.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/state_rules.h"
+#include "ledger/grants/state_rules.h"
 #include "model/hosted.h"
 #include "model/state.h"
 

@@ -11,8 +11,8 @@
 
 namespace hollowmere::feed {
 
-// Asks the senders of freed room (ledger/freed_room.h) whether they have stopped, and brings their answers to the
-// ledger. A failure frees the room of hundreds of senders, so their answers share a command.
+// Asks the senders of freed room (ledger/grants/freed_room.h) whether they have stopped, and brings their answers to
+// the ledger. A failure frees the room of hundreds of senders, so their answers share a command.
 class Vacating {
  public:
   using Ask = absl::FunctionRef<void(NodeIndex sender, const protocol::AskVacate&)>;

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "analysis/proof.h"
-#include "ledger/deadly_trial.h"
+#include "ledger/changes/deadly_trial.h"
 #include "model/timers.h"
 
 namespace hollowmere::health {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "health/way_words.h"
-#include "ledger/bad_way.h"
+#include "ledger/failures/bad_way.h"
 
 namespace hollowmere::health {
 

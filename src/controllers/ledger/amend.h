@@ -2,7 +2,7 @@
 
 // The commands that touch no chain and no capacity. They are in the log only so that every controller has them.
 
-#include "ledger/chronicle.h"
+#include "ledger/store/chronicle.h"
 
 namespace hollowmere::ledger {
 

@@ -10,8 +10,8 @@
 
 #include "base/tags.h"
 #include "ledger/access.h"
-#include "ledger/bad_way.h"
-#include "ledger/below_promise.h"
+#include "ledger/failures/bad_way.h"
+#include "ledger/failures/below_promise.h"
 #include "model/attached.h"
 #include "model/chain.h"
 #include "model/health.h"
@@ -143,7 +143,7 @@ struct Confirm {
   TAGS(id = 1, order = 2, sources = 3, switched_us = 4, unbroken_until_us = 5);
 };
 
-// These senders mark no frame any more in the room that was freed by that revision (ledger/freed_room.h).
+// These senders mark no frame any more in the room that was freed by that revision (ledger/grants/freed_room.h).
 struct Vacated {
   struct Sender {
     NodeIndex node = 0;
@@ -193,7 +193,7 @@ struct SetMode {
 
 // One round of repairs. Each item takes effect whole or not at all, and only if its chain still needs it.
 struct Repair {
-  // Flagged repairs of another chain (ledger/hit.h).
+  // Flagged repairs of another chain (ledger/failures/hit.h).
   struct Loser {
     std::string id;
     std::vector<GrantId> repairs;
@@ -291,7 +291,8 @@ struct NoteGaps {
   TAGS(gaps = 1, below_promise = 60);
 };
 
-// The past has come to take too much memory (ledger/forgetting.h). Each number says how many of the newest items stay.
+// The past has come to take too much memory (ledger/store/forgetting.h). Each number says how many of the newest items
+// stay.
 struct Forget {
   std::uint64_t retired = 0;
   std::uint64_t results = 0;  // of keys. The keys themselves all stay.

@@ -3,16 +3,16 @@
 #include <algorithm>
 #include <tuple>
 
-#include "ledger/candidate.h"
-#include "ledger/checks.h"
-#include "ledger/duty.h"
-#include "ledger/exposure.h"
-#include "ledger/lifecycle.h"
-#include "ledger/orders.h"
-#include "ledger/roster.h"
-#include "ledger/state_naming.h"
-#include "ledger/state_rules.h"
-#include "ledger/stints.h"
+#include "ledger/changes/candidate.h"
+#include "ledger/changes/checks.h"
+#include "ledger/failures/exposure.h"
+#include "ledger/grants/duty.h"
+#include "ledger/grants/lifecycle.h"
+#include "ledger/grants/orders.h"
+#include "ledger/grants/roster.h"
+#include "ledger/grants/state_naming.h"
+#include "ledger/grants/state_rules.h"
+#include "ledger/grants/stints.h"
 #include "model/state.h"
 
 namespace hollowmere::ledger {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "ledger/duty.h"
+#include "ledger/grants/duty.h"
+#include "ledger/grants/lifecycle.h"
+#include "ledger/grants/roster.h"
 #include "ledger/ledger.h"
-#include "ledger/lifecycle.h"
-#include "ledger/roster.h"
 
 namespace hollowmere::ledger {
 namespace {

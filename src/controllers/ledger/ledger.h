@@ -10,14 +10,14 @@
 #include <vector>
 
 #include "ledger/amend.h"
-#include "ledger/chain_store.h"
-#include "ledger/change_store.h"
-#include "ledger/contention.h"
+#include "ledger/changes/old_room_index.h"
 #include "ledger/draft.h"
-#include "ledger/moves.h"
-#include "ledger/need.h"
-#include "ledger/old_room_index.h"
-#include "ledger/request.h"
+#include "ledger/failures/contention.h"
+#include "ledger/failures/need.h"
+#include "ledger/requests/moves.h"
+#include "ledger/requests/request.h"
+#include "ledger/store/chain_store.h"
+#include "ledger/store/change_store.h"
 #include "ledger/tables.h"
 #include "model/occupancy.h"
 
@@ -97,9 +97,9 @@ class Ledger {
   [[nodiscard]] RefusalPtr untimely(const Decide& decide, std::size_t index) const;
   // For each step: whether it is a put of a spec that its chain has a version for.
   [[nodiscard]] std::vector<bool> unchanged(const Decide& decide) const;
-  // The grants whose room the request may take if it has to (ledger/request.h).
+  // The grants whose room the request may take if it has to (ledger/requests/request.h).
   [[nodiscard]] std::vector<GrantPtr> reusable(const Decide& decide) const;
-  // The room that is kept for the chains which the request names, and which it may use (ledger/old_room.h).
+  // The room that is kept for the chains which the request names, and which it may use (ledger/changes/old_room.h).
   [[nodiscard]] std::vector<GrantPtr> old_room_for(const Decide& decide) const;
   // Whether the request's grants would take room that a displaced chain is waiting for. Applying it checks this again.
   [[nodiscard]] bool must_wait(const Decide& decide) const;
@@ -225,7 +225,7 @@ class Ledger {
   ChainStore store_;
   ChangeStore change_store_;
   Occupancy occupancy_;
-  bool may_be_unsound_ = false;  // some grant may overbook the plant or lack a proof (ledger/unsound_grants.cpp)
+  bool may_be_unsound_ = false;  // some grant may overbook the plant or lack a proof (ledger/grants/unsound_grants.cpp)
   Contention contention_;
   NominationIndex nominated_;
   OldRoomIndex old_rooms_;

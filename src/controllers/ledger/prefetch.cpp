@@ -1,6 +1,6 @@
 #include "ledger/prefetch.h"
 
-#include "ledger/history.h"
+#include "ledger/store/history.h"
 
 namespace hollowmere::ledger {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "ledger/candidate.h"
-#include "ledger/duty.h"
+#include "ledger/changes/candidate.h"
+#include "ledger/grants/duty.h"
+#include "ledger/grants/roster.h"
 #include "ledger/ledger.h"
-#include "ledger/roster.h"
 
 namespace hollowmere::ledger {
 namespace {

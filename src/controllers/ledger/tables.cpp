@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "ledger/draft.h"
 #include "ledger/features.h"
-#include "ledger/lost_grants.h"
+#include "ledger/grants/lost_grants.h"
 #include "model/ways.h"
 
 namespace hollowmere::ledger {

@@ -11,13 +11,13 @@
 
 #include "base/shared_vector.h"
 #include "base/tags.h"
-#include "ledger/archive.h"
-#include "ledger/below_promise.h"
-#include "ledger/change.h"
+#include "ledger/changes/change.h"
 #include "ledger/command.h"
+#include "ledger/failures/below_promise.h"
 #include "ledger/features.h"
-#include "ledger/freed_room.h"
-#include "ledger/history.h"
+#include "ledger/grants/freed_room.h"
+#include "ledger/store/archive.h"
+#include "ledger/store/history.h"
 
 namespace hollowmere::ledger {
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "ledger/hit.h"
+#include "ledger/failures/hit.h"
+#include "ledger/failures/programs.h"
+#include "ledger/failures/ways_around.h"
+#include "ledger/grants/lifecycle.h"
 #include "ledger/ledger.h"
-#include "ledger/lifecycle.h"
-#include "ledger/plant_check.h"
-#include "ledger/programs.h"
-#include "ledger/ways_around.h"
+#include "ledger/requests/plant_check.h"
 #include "model/hosted.h"
 #include "model/plant_change.h"
 #include "model/protection.h"

@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "analysis/proof.h"
-#include "ledger/deadly_trial.h"
+#include "ledger/changes/deadly_trial.h"
 
 namespace hollowmere::repair {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "ledger/need.h"
+#include "ledger/failures/need.h"
 
 namespace hollowmere::repair {
 

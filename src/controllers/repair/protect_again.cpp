@@ -5,9 +5,9 @@
 #include <iterator>
 
 #include "analysis/suggested.h"
-#include "ledger/home.h"
-#include "ledger/roster.h"
-#include "ledger/ways_around.h"
+#include "ledger/failures/home.h"
+#include "ledger/failures/ways_around.h"
+#include "ledger/grants/roster.h"
 #include "model/protection.h"
 #include "repair/trial.h"
 

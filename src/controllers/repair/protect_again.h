@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/need.h"
+#include "ledger/failures/need.h"
 #include "planner/planner.h"
 
 namespace hollowmere::repair {
@@ -16,7 +16,7 @@ planner::Plan protect_again(const ledger::Tables& tables, planner::Planner& plan
 std::vector<GrantPtr> beside_other_versions(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
                                             const Version& version);
 
-// Copies of the chain's home grants (ledger/home.h). Empty unless it could go there if the room were free.
+// Copies of the chain's home grants (ledger/failures/home.h). Empty unless it could go there if the room were free.
 std::vector<GrantPtr> proven_home(const ledger::Tables& tables, const Version& version);
 // The same, if all of that room is free.
 std::vector<GrantPtr> free_home(const ledger::Tables& tables, planner::Planner& planner, const Version& version);

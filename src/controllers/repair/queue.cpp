@@ -5,8 +5,8 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "ledger/hit.h"
-#include "ledger/home.h"
+#include "ledger/failures/hit.h"
+#include "ledger/failures/home.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {

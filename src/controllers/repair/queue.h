@@ -43,7 +43,7 @@ class Queue {
     if (std::exchange(noted_us_, tables.time_us) != tables.time_us) noted_at_ = now;
   }
 
-  // Meanwhile the retries of chains that have a home (ledger/home.h) take that or nothing.
+  // Meanwhile the retries of chains that have a home (ledger/failures/home.h) take that or nothing.
   void set_homecoming(bool is_on);
 
   // Meanwhile a failure has been reported that the ledger does not know of, so only outages get room.

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "analysis/proof.h"
-#include "ledger/roster.h"
+#include "ledger/grants/roster.h"
 #include "model/protection.h"
 #include "model/seats.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/need.h"
+#include "ledger/failures/need.h"
 #include "planner/planner.h"
 
 namespace hollowmere::repair {

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "job_pool/mirror.h"
-#include "ledger/roster.h"
+#include "ledger/grants/roster.h"
 #include "model/timers.h"
 
 namespace hollowmere::repair {

@@ -7,9 +7,9 @@
 #include <numeric>
 
 #include "analysis/service.h"
-#include "ledger/drained_hosts.h"
-#include "ledger/hit.h"
-#include "ledger/programs.h"
+#include "ledger/failures/drained_hosts.h"
+#include "ledger/failures/hit.h"
+#include "ledger/failures/programs.h"
 #include "model/protection.h"
 #include "model/segment.h"
 #include "model/timers.h"

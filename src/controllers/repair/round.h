@@ -91,7 +91,7 @@ class Round {
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<HitChain> hit;              // by their turns
     std::vector<PartIndex> poor;            // held or degraded
-    bool has_poor_ways = false;             // some are degraded by themselves (ledger/bad_way.h)
+    bool has_poor_ways = false;             // some are degraded by themselves (ledger/failures/bad_way.h)
     std::vector<PartIndex> doubted;         // it cannot use these, but may wait for them
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "ledger/hit.h"
+#include "ledger/failures/hit.h"
 #include "model/rivals.h"
 #include "model/timers.h"
 #include "repair/round.h"

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "ledger/need.h"
+#include "ledger/failures/need.h"
 #include "planner/planner.h"
 #include "repair/wiring.h"
 

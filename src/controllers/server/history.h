@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "ledger/page.h"
+#include "ledger/store/page.h"
 #include "model/chain.h"
 
 namespace hollowmere::server {

@@ -1,0 +1,43 @@
+#include "ledger/failures/drained_hosts.h"
+
+#include <fmt/core.h>
+#include <algorithm>
+
+#include "ledger/ledger.h"
+#include "model/graph.h"
+
+namespace hollowmere::ledger {
+namespace {
+
+bool has_end(const Chain& chain, NodeIndex end) {
+  return std::ranges::any_of(chain.all_versions(), [&](const Version* version) {
+    return !version->over() && std::ranges::count(ends_of(*version->spec), end) > 0;
+  });
+}
+
+RefusalPtr refusal_for(const Tables& tables, const Spec& spec, const Chain* present) {
+  if (tables.closed_parts == 0) return nullptr;
+  const Plant& plant = *tables.plant;
+  for (const NodeIndex end : ends_of(spec)) {
+    if (!plant.has_part(node_part(end)) || plant.ports(end).size() < 2) continue;
+    const PartIndex host = node_part(plant.home(end));
+    if (!is_draining(tables.health[host].mode) || (present != nullptr && has_end(*present, end))) continue;
+    Refusal refusal{.reason = Reason::path_unhealthy, .part = host};
+    refusal.message =
+        fmt::format("{} lives in the agent of {}, which is drained", plant.nodes()[end].id, plant.part_id(host));
+    return std::make_shared<const Refusal>(std::move(refusal));
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+RefusalPtr drained_host_of(const Tables& tables, const Spec& spec) { return refusal_for(tables, spec, nullptr); }
+
+RefusalPtr drained_host_of(const Ledger& ledger, const Step& step) {
+  const Put* put = std::get_if<Put>(&step);
+  if (put == nullptr || ledger.tables().closed_parts == 0) return nullptr;
+  return refusal_for(ledger.tables(), *put->spec, ledger.find(put->spec->id).get());
+}
+
+}  // namespace hollowmere::ledger

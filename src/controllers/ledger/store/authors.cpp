@@ -1,0 +1,18 @@
+#include "ledger/store/authors.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include <mutex>
+#include <string>
+
+namespace hollowmere::ledger {
+
+AuthorPtr to_share(const AuthorPtr& author) {
+  if (!author->message.empty()) return author;
+  static std::mutex mutex;
+  static auto& by_name = *new absl::node_hash_map<std::string, Author>();
+  const std::lock_guard lock(mutex);
+  return {AuthorPtr(), &by_name.try_emplace(author->name, *author).first->second};
+}
+
+}  // namespace hollowmere::ledger
