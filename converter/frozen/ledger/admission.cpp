@@ -4,10 +4,10 @@
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "converter/frozen/ledger/failures/drained_hosts.h"
-#include "converter/frozen/ledger/grants/roster.h"
+#include "converter/frozen/ledger/drained_hosts.h"
 #include "converter/frozen/ledger/handover.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/graph.h"
 

@@ -2,7 +2,7 @@
 
 // The commands that touch no chain and no capacity. They are in the log only so that every controller has them.
 
-#include "converter/frozen/ledger/store/chronicle.h"
+#include "converter/frozen/ledger/chronicle.h"
 
 namespace frozen::ledger {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "converter/frozen/base/queue.h"
-#include "converter/frozen/ledger/store/page.h"
+#include "converter/frozen/ledger/page.h"
 
 namespace frozen::ledger {
 

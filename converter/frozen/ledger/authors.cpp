@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/store/authors.h"
+#include "converter/frozen/ledger/authors.h"
 
 #include <absl/container/node_hash_map.h>
 

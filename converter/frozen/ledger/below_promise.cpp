@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/below_promise.h"
+#include "converter/frozen/ledger/below_promise.h"
 
 #include <algorithm>
 #include <tuple>

@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/store/chain_store.h"
+#include "converter/frozen/ledger/chain_store.h"
 
 #include <algorithm>
 

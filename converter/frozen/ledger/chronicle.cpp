@@ -1,10 +1,10 @@
-#include "converter/frozen/ledger/store/chronicle.h"
+#include "converter/frozen/ledger/chronicle.h"
 
 #include <algorithm>
 
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/grants/roster.h"
 #include "converter/frozen/ledger/handover.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/protection.h"
 

@@ -10,7 +10,7 @@
 
 #include "converter/frozen/base/tags.h"
 #include "converter/frozen/ledger/access.h"
-#include "converter/frozen/ledger/failures/below_promise.h"
+#include "converter/frozen/ledger/below_promise.h"
 #include "converter/frozen/model/attached.h"
 #include "converter/frozen/model/chain.h"
 #include "converter/frozen/model/health.h"
@@ -248,8 +248,7 @@ struct NoteGaps {
   FROZEN_TAGS(gaps = 1, below_promise = 60);
 };
 
-// The past has come to take too much memory (ledger/store/forgetting.h). Each number says how many of the newest items
-// stay.
+// The past has come to take too much memory (ledger/forgetting.h). Each number says how many of the newest items stay.
 struct Forget {
   std::uint64_t retired = 0;
   std::uint64_t results = 0;  // of keys. The keys themselves all stay.

@@ -1,10 +1,10 @@
-#include "converter/frozen/ledger/failures/contention.h"
+#include "converter/frozen/ledger/contention.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "converter/frozen/analysis/proof.h"
-#include "converter/frozen/ledger/grants/lifecycle.h"
+#include "converter/frozen/ledger/lifecycle.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/graph.h"
 

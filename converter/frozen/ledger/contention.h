@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "converter/frozen/ledger/failures/scarcity.h"
+#include "converter/frozen/ledger/scarcity.h"
 
 namespace frozen::ledger {
 

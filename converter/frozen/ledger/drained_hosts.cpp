@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/drained_hosts.h"
+#include "converter/frozen/ledger/drained_hosts.h"
 
 #include <fmt/core.h>
 #include <algorithm>

@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/store/encodings.h"
+#include "converter/frozen/ledger/encodings.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <lz4.h>

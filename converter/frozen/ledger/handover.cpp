@@ -4,9 +4,9 @@
 #include <algorithm>
 
 #include "converter/frozen/analysis/proof.h"
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/grants/roster.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/graph.h"
 #include "converter/frozen/model/timers.h"

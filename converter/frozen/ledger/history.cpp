@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/store/history.h"
+#include "converter/frozen/ledger/history.h"
 
 #include <algorithm>
 

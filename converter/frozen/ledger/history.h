@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "converter/frozen/base/tags.h"
-#include "converter/frozen/ledger/store/archive.h"
+#include "converter/frozen/ledger/archive.h"
 #include "converter/frozen/model/attached.h"
 #include "converter/frozen/model/chain.h"
 #include "converter/frozen/model/health.h"

@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/home.h"
+#include "converter/frozen/ledger/home.h"
 
 #include <algorithm>
 

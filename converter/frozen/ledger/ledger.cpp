@@ -7,12 +7,12 @@
 #include "converter/frozen/analysis/service.h"
 #include "converter/frozen/base/check.h"
 #include "converter/frozen/base/codec.h"
-#include "converter/frozen/ledger/failures/home.h"
+#include "converter/frozen/ledger/authors.h"
 #include "converter/frozen/ledger/features.h"
-#include "converter/frozen/ledger/grants/lifecycle.h"
 #include "converter/frozen/ledger/handover.h"
+#include "converter/frozen/ledger/home.h"
+#include "converter/frozen/ledger/lifecycle.h"
 #include "converter/frozen/ledger/overlaps.h"
-#include "converter/frozen/ledger/store/authors.h"
 
 namespace frozen::ledger {
 namespace {

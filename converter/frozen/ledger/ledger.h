@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "converter/frozen/ledger/amend.h"
-#include "converter/frozen/ledger/failures/contention.h"
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/requests/moves.h"
-#include "converter/frozen/ledger/store/chain_store.h"
+#include "converter/frozen/ledger/chain_store.h"
+#include "converter/frozen/ledger/contention.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/moves.h"
 #include "converter/frozen/ledger/tables.h"
 #include "converter/frozen/model/occupancy.h"
 

@@ -1,12 +1,12 @@
-#include "converter/frozen/ledger/grants/lifecycle.h"
+#include "converter/frozen/ledger/lifecycle.h"
 
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "converter/frozen/ledger/grants/roster.h"
-#include "converter/frozen/ledger/grants/turns.h"
 #include "converter/frozen/ledger/handover.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
+#include "converter/frozen/ledger/turns.h"
 #include "converter/frozen/model/hosts.h"
 #include "converter/frozen/model/protection.h"
 #include "converter/frozen/model/timers.h"

@@ -6,8 +6,8 @@
 
 #include "converter/frozen/analysis/proof.h"
 #include "converter/frozen/analysis/service.h"
-#include "converter/frozen/ledger/failures/ways_around.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/ways_around.h"
 
 namespace frozen::ledger {
 namespace {

@@ -1,12 +1,12 @@
-#include "converter/frozen/ledger/requests/moves.h"
+#include "converter/frozen/ledger/moves.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
-#include "converter/frozen/ledger/changes/old_room.h"
-#include "converter/frozen/ledger/failures/drained_hosts.h"
-#include "converter/frozen/ledger/failures/home.h"
+#include "converter/frozen/ledger/drained_hosts.h"
+#include "converter/frozen/ledger/home.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/old_room.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/timers.h"
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <functional>
 
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/grants/roster.h"
-#include "converter/frozen/ledger/requests/moves.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/moves.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/protection.h"
 #include "converter/frozen/model/timers.h"

@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/changes/old_room.h"
+#include "converter/frozen/ledger/old_room.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>

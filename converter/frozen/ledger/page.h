@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "converter/frozen/base/codec.h"
-#include "converter/frozen/ledger/store/encodings.h"
+#include "converter/frozen/ledger/encodings.h"
 #include "converter/frozen/model/chain.h"
 
 namespace frozen::ledger {

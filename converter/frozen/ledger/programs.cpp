@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/programs.h"
+#include "converter/frozen/ledger/programs.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <algorithm>

@@ -5,9 +5,9 @@
 #include <optional>
 #include <tuple>
 
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/grants/roster.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/model/timers.h"
 
 namespace frozen::ledger {

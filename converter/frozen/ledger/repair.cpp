@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 #include <algorithm>
 
-#include "converter/frozen/ledger/grants/lifecycle.h"
-#include "converter/frozen/ledger/grants/roster.h"
 #include "converter/frozen/ledger/handover.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/ledger/timed.h"
 #include "converter/frozen/model/protection.h"
 #include "converter/frozen/model/timers.h"

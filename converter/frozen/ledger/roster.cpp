@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/grants/roster.h"
+#include "converter/frozen/ledger/roster.h"
 
 #include <tuple>
 

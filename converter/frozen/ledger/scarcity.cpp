@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/scarcity.h"
+#include "converter/frozen/ledger/scarcity.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>

@@ -11,11 +11,11 @@
 
 #include "converter/frozen/base/queue.h"
 #include "converter/frozen/base/tags.h"
+#include "converter/frozen/ledger/archive.h"
+#include "converter/frozen/ledger/below_promise.h"
 #include "converter/frozen/ledger/command.h"
-#include "converter/frozen/ledger/failures/below_promise.h"
 #include "converter/frozen/ledger/features.h"
-#include "converter/frozen/ledger/store/archive.h"
-#include "converter/frozen/ledger/store/history.h"
+#include "converter/frozen/ledger/history.h"
 #include "converter/frozen/ledger/way_back.h"
 
 namespace frozen::ledger {

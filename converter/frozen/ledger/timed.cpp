@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <algorithm>
 
-#include "converter/frozen/ledger/grants/roster.h"
 #include "converter/frozen/ledger/handover.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/roster.h"
 #include "converter/frozen/model/graph.h"
 #include "converter/frozen/model/protection.h"
 #include "converter/frozen/model/timers.h"

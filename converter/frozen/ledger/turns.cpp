@@ -1,9 +1,9 @@
-#include "converter/frozen/ledger/grants/turns.h"
+#include "converter/frozen/ledger/turns.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "converter/frozen/ledger/grants/roster.h"
+#include "converter/frozen/ledger/roster.h"
 
 namespace frozen::ledger {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "converter/frozen/ledger/failures/programs.h"
-#include "converter/frozen/ledger/failures/ways_around.h"
-#include "converter/frozen/ledger/grants/lifecycle.h"
 #include "converter/frozen/ledger/handover.h"
 #include "converter/frozen/ledger/ledger.h"
+#include "converter/frozen/ledger/lifecycle.h"
+#include "converter/frozen/ledger/programs.h"
+#include "converter/frozen/ledger/ways_around.h"
 #include "converter/frozen/model/plant_change.h"
 #include "converter/frozen/model/protection.h"
 

@@ -1,4 +1,4 @@
-#include "converter/frozen/ledger/failures/ways_around.h"
+#include "converter/frozen/ledger/ways_around.h"
 
 #include <algorithm>
 #include <iterator>

@@ -87,7 +87,7 @@ struct Holding {
   bool overbooks = false;           // it is to be replaced, see ledger/overlaps.h
   Purpose purpose = Purpose::none;  // of the move that made it
   Flaw flaw = Flaw::none;
-  bool yields_turn = false;  // see ledger/grants/turns.h
+  bool yields_turn = false;  // see ledger/turns.h
   // It serves the sinks that a failure has spared, beside a repair that can be taken back until then.
   Micros stays_until_us = 0;
   // On trial: the sources and sinks of the spec that it can go back to, if that holds no grant.
@@ -164,7 +164,7 @@ struct Chain {
   bool protection_missing = false;  // it has less than it asks for
   // Meanwhile, the grants and fallbacks with which it last had all of it. No search is sure to find them again.
   std::vector<GrantPtr> former_grants;
-  std::vector<GrantPtr> home;  // see ledger/failures/home.h
+  std::vector<GrantPtr> home;  // see ledger/home.h
   // Of an attached chain. Without either program no result flows, so it is admitted and not running.
   bool source_missing = false;
   bool sink_missing = false;
