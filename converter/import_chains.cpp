@@ -5,10 +5,10 @@
 
 #include "converter/by_tags.h"
 #include "converter/frozen/ledger/handover.h"
-#include "ledger/candidate.h"
-#include "ledger/change_store.h"
-#include "ledger/checks.h"
-#include "ledger/duty.h"
+#include "ledger/changes/candidate.h"
+#include "ledger/changes/checks.h"
+#include "ledger/grants/duty.h"
+#include "ledger/store/change_store.h"
 
 namespace hollowmere::converter {
 namespace {
