@@ -4,6 +4,7 @@ import itertools
 import json
 import shutil
 import socket
+import struct
 import sys
 from pathlib import Path
 
@@ -193,6 +194,25 @@ class SetUpNetworks(BedTest):
                 self.assertEqual(self.send(bed, *ends, sent), tos)
             passed = [bed.queues(kind)["sw-2", "to-edge-2"]["packets"] for kind in ("small", "reserved")]
             self.assertEqual(passed, [2, 1])
+
+    def test_n2410_the_kernels_own_reports_and_errors_stay_out_of_the_small_class(self):
+        bed = self.build(two_classes())
+        with bed.inside("edge-1"), socket.socket(type=socket.SOCK_DGRAM) as caller:
+            caller.settimeout(harness.PATIENCE_S)
+            caller.bind((bed.address("edge-1"), 0))
+            caller.connect((bed.address("edge-2"), 9))
+            caller.send(b"x")
+            self.assertRaises(ConnectionRefusedError, caller.recv, 1)
+        with bed.inside("edge-2"):
+            listener = self.enterContext(socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)))
+        listener.settimeout(harness.PATIENCE_S)
+        group = socket.inet_aton("239.1.2.3")
+        with bed.inside("sw-2"), socket.socket(type=socket.SOCK_DGRAM) as member:
+            member.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP,
+                              struct.pack("4s4xi", group, socket.if_nametoindex("hollowmere")))
+            while group not in listener.recv(2000):
+                pass
+        self.assertEqual({plug for plug, queue in bed.queues("small").items() if queue["packets"]}, set())
 
     def broadcast(self, bed, ether_type_and_body):
         """From a foreign machine. The packet that follows shows that it has passed."""

@@ -157,11 +157,11 @@ class Script {
   }
 
   // One transaction replaces the rules of an earlier run.
-  void add_rules(std::string_view family, std::string_view hook, const std::vector<std::string>& rules) {
+  void add_rules(std::string_view table, std::string_view hook, const std::vector<std::string>& rules) {
     add("nft -f - <<'END'");
-    add("table {} hollowmere", family);
-    add("delete table {} hollowmere", family);
-    add("table {} hollowmere {{", family);
+    add("table {}", table);
+    add("delete table {}", table);
+    add("table {} {{", table);
     add("  chain marks {{");
     add("    type filter hook {}", hook);
     for (const std::string& rule : rules) add("    {}", rule);
@@ -170,8 +170,21 @@ class Script {
     add("END");
   }
 
+  [[nodiscard]] std::string clearing_rule() const {
+    const auto dscp_text = [](const Marked& one) { return std::to_string(one.dscp); };
+    return fmt::format("ip dscp {} ip dscp set 0", nft_set(marked_classes(packets_), dscp_text));
+  }
+
+  void clear_kernels_marks() {
+    add("");
+    add("# Linux gives its own IGMP reports and ICMP errors a mark, and nobody has booked those.");
+    add_rules("ip hollowmere_own", "output priority -150",
+              {"ip protocol igmp " + clearing_rule(), "icmp type != { echo-request, echo-reply } " + clearing_rule()});
+  }
+
   void write_switch() {
     define_queues();
+    clear_kernels_marks();
     add("");
     write_trust();
     add("");
@@ -229,10 +242,10 @@ class Script {
         rules.push_back(fmt::format("{} ip dscp set {} accept", to_hosts, packets_.dscp_of(queue)));
       }
     }
-    const auto dscp_text = [](const Marked& one) { return std::to_string(one.dscp); };
-    rules.push_back(fmt::format("ip dscp {} ip dscp set 0", nft_set(marked_classes(packets_), dscp_text)));
+    rules.push_back(clearing_rule());
     add("# Trust the marks of switches and agents, mark for hosted devices, and clear the marks on all other ports.");
-    add_rules(method_.pinning == Pinning::routes ? "ip" : "bridge", "prerouting priority -150", rules);
+    add_rules(method_.pinning == Pinning::routes ? "ip hollowmere" : "bridge hollowmere", "prerouting priority -150",
+              rules);
   }
 
   [[nodiscard]] std::vector<std::string> pinned_macs() const {
@@ -323,6 +336,7 @@ class Script {
   void write_host() {
     define_queues();
     define_interfaces();
+    clear_kernels_marks();
     std::vector<std::uint32_t> own;
     for (const PortSetup& card : setup_.ports)
       std::ranges::transform(card.addresses, std::back_inserter(own), &TreeAddress::ip);
@@ -345,7 +359,7 @@ class Script {
     add("");
     add("# The agent marks its own packets. This marks what programs send to the devices that this node hosts.");
     add("# It comes after the translation of addresses, so it covers containers behind this node's own.");
-    add_rules("ip", "postrouting priority 150", rules);
+    add_rules("ip hollowmere", "postrouting priority 150", rules);
     if (std::ranges::any_of(setup_.ports, [](const PortSetup& card) { return !card.marked_destinations.empty(); })) {
       add("# The agent pings those devices, and runs without privileges.");
       add("echo 0 65534 >/proc/sys/net/ipv4/ping_group_range || true");
