@@ -55,7 +55,7 @@ struct Displacement {
   Micros since_us = 0;                // when that part fell silent
   std::optional<ProgramKey> program;  // if it was only this program on that node
   Micros delay_us = 0;                // by which the ledger learned of it later than a working one would have
-  // The parts of the lost path that carried the chain though they took no new grants. Its repair may stay on them.
+  // The degraded links that an attached chain's repair passes. Until its last try, it is not given up for those.
   std::vector<PartIndex> kept;
   std::vector<PartIndex> path;  // all parts of the lost path, since a false alarm can hide a real failure of another
 

@@ -52,7 +52,7 @@ struct Health {
   [[nodiscard]] bool takes_grants() const { return is_well(condition) && mode == Mode::open; }
   // It works, so it takes a chain that would otherwise be revoked.
   [[nodiscard]] bool is_last_resort() const { return condition == Condition::held && mode == Mode::open; }
-  // It takes no new grant even then, and goes on carrying the chains that it has.
+  // It works badly and keeps the chains that it has. It is a last resort too, as far as `may_take_degraded` allows.
   [[nodiscard]] bool only_keeps_chains() const { return condition == Condition::degraded && mode == Mode::open; }
 
   TAGS(condition = 1, mode = 2, since_us = 3);

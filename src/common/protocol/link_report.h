@@ -67,7 +67,8 @@ struct LinkReports {
   std::vector<AttachedProgram> programs;  // on those nodes; with no process if one has just gone
   bool is_behind = false;                 // its host is short of processor time (agent/lost_time.h)
   std::optional<RelayKey> relay_key;      // that proves what it has others relay from now on
-  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relay_key = 50);
+  Micros surprise_us = 0;                 // a recent stall of its host, which was not behind then (agent/lost_time.h)
+  TAGS(nodes = 1, reports = 2, programs = 3, is_behind = 5, relay_key = 50, surprise_us = 60);
 };
 
 // How long until one of the silences, or of the programs that have gone, is old enough for its next verdict.
