@@ -60,6 +60,7 @@ struct Turn {
   Instance instance;
   std::uint8_t stage = 0;        // 0 for the source, 1 for the first stage
   HostTime finish_by;            // for a source, the release or later
+  Duration grace{};              // once a process has the turn, its answer is still taken for so much longer
   Buffer input;                  // the first of its origins' that has come
   std::size_t output_bytes = 0;  // the most that it may write
   std::vector<Origin> origins;

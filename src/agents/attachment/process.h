@@ -24,6 +24,7 @@ class Process {
     Buffer kept;  // the room for a stage's next state
     std::uint64_t tag = 0;
     HostTime began;
+    Duration grace{};                // as in Turn
     bool is_over = false;            // the caller has been told how it ended
     bool is_stuck = false;           // it is timers::kFailingAfter overdue
     Duration excused{};              // the agent's own stalls since it began

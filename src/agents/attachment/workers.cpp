@@ -18,7 +18,7 @@ Cause cause_of(const Answer& answer, const Process::Loan& loan) {
 }
 
 HostTime expiry_of(const Process::Loan& loan) {
-  if (!loan.is_over) return loan.finish_by();
+  if (!loan.is_over) return loan.finish_by() + loan.grace;
   return loan.finish_by() + loan.excused + (loan.is_stuck ? timers::kHungAfter : timers::kFailingAfter);
 }
 
@@ -120,6 +120,7 @@ void Workers::lend(Process& process, Batch batch, HostTime now) {
     if (std::optional<Process::Loan> loan = process.prepare(turn)) {
       loan->tag = turn.tag;
       loan->began = now;
+      loan->grace = turn.grace;
       loans.push_back(std::move(*loan));
     } else {
       loans.empty() ? end(turn.tag, Cause::late) : rest.push_back(std::move(turn));

@@ -41,13 +41,24 @@ struct Ages {
   TAGS(chain = 1, sink = 2, deadline_us = 3, recent = 4, too_old = 5);
 };
 
+// Results that a sink has got by their deadline, although their frames had fallen behind their booking on one hop.
+struct SavedLate {
+  std::string chain;
+  NodeIndex sink = 0;
+  NodeIndex from = 0;  // the ends of that hop, which are one node for a source or a stage
+  NodeIndex to = 0;
+  std::int64_t results = 0;  // since the last 5 to 10 minutes without one
+  TAGS(chain = 1, sink = 2, from = 3, to = 4, results = 5);
+};
+
 // Sent to every controller every few seconds, once there is any. Each replaces the last.
 struct Timings {
   std::vector<Measurement> all;
   bool is_overloaded = false;              // it has lately dropped frames that it had no time to carry
   Unstored<std::vector<NodeIndex>> nodes;  // of the agent; the controller fills them in
   std::vector<Ages> ages;
-  TAGS(all = 1, is_overloaded = 2, ages = 3);
+  std::vector<SavedLate> saved_late;
+  TAGS(all = 1, is_overloaded = 2, ages = 3, saved_late = 4);
 };
 
 using TimingsPtr = std::shared_ptr<const Timings>;
