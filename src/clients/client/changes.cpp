@@ -308,7 +308,9 @@ std::vector<std::string> files_under(const std::string& directory) try {
 }
 
 bool needs_the_cycle(const Change& change) {
-  const auto needs = [](const SpecPtr& spec) { return spec && !spec->rate && !spec->written.has(Written::period); };
+  const auto needs = [](const SpecPtr& spec) {
+    return spec && !spec->rate && !spec->trigger && !spec->written.has(Written::period);
+  };
   return needs(change.spec) || needs(change.if_spec) || (change.next && needs(change.next->spec)) ||
          (change.if_next && needs(change.if_next->spec));
 }

@@ -52,6 +52,12 @@ Rate read_rate(const Field& field, const Fields& fields, const Timing& timing) {
 
 }  // namespace
 
+std::int32_t period_up_to(const Timing& timing, Micros us) {
+  auto slots = static_cast<std::int32_t>(std::clamp<Micros>(us / timing.slot_us, 1, timing.slots()));
+  while (timing.slots() % slots != 0) --slots;
+  return slots * timing.slot_us;
+}
+
 void read_period(const Fields& fields, const Timing& timing, Spec& spec) {
   spec.period_us = timing.cycle_us;
   if (const auto rate = fields.find("rate_hz")) {

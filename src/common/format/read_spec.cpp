@@ -8,6 +8,7 @@
 #include "format/read_graph.h"
 #include "format/read_period.h"
 #include "format/read_state.h"
+#include "format/read_trigger.h"
 #include "format/selector.h"
 #include "format/text.h"
 #include "model/graph.h"
@@ -199,17 +200,42 @@ void read_sources(const Reader& read, const Plant& plant, bool admitted, Spec& s
   read.required("bytes", [&](const Field& field) { spec.bytes = read_bytes(field, spec.attached); });
 }
 
+// `stated` is the sink's own deliver_at_us, or the chain's.
+void check_delivery(const Field& stated, const Sink& sink, const Plant& plant) {
+  if (sink.deliver_at_us <= sink.deadline_us) return;
+  stated.fail(fmt::format("is {}, which is after the deadline of {} us at {}", sink.deliver_at_us, sink.deadline_us,
+                          quote(plant.nodes()[sink.node].id)));
+}
+
+void check_deliveries(const Fields& fields, const Plant& plant, const Spec& spec) {
+  const Sinks sinks = sinks_of(spec);
+  const std::optional<Field> list = fields.find("sinks");
+  for (std::size_t index = 0; index < sinks.size(); ++index) {
+    if (sinks[index].deliver_at_us == 0) continue;
+    if (!list) return check_delivery(fields.get("deliver_at_us"), sinks[index], plant);
+    const Items items = list->items();
+    const Field item = items[index];
+    const Fields own(item);
+    check_delivery((own.find("deliver_at_us") ? own : fields).get("deliver_at_us"), sinks[index], plant);
+  }
+}
+
 void read_sinks(const Reader& read, const Plant& plant, bool admitted, Spec& spec) {
   const auto device = [&](const Field& field) { return read_node_of_kind(field, plant, NodeKind::device, admitted); };
   read.optional("sinks", Written::sinks, [&](const Field& list) {
     const std::vector<Sink> all =
         read_ends<Sink>(list, read.fields(), {"sink"}, kMaxSinks, plant, [&](const Field& item) {
-          const Fields fields(item, {"node", "from", "deadline_us"});
-          const std::optional<Field> deadline = fields.find("deadline_us");
+          const Fields fields(item, {"node", "from", "deadline_us", "deliver_at_us"});
+          const auto time = [&](std::string_view key) {
+            const std::optional<Field> stated = fields.find(key);
+            return stated ? stated->integer<std::int32_t>(1, kMaxTimeUs) : 0;
+          };
           return Sink{.node = device(fields.get("node")),
-                      .deadline_us = deadline ? deadline->integer<std::int32_t>(1, kMaxTimeUs) : 0};
+                      .deadline_us = time("deadline_us"),
+                      .deliver_at_us = time("deliver_at_us")};
         });
     std::tie(spec.sink, spec.sink_deadline_us) = std::pair(all.front().node, all.front().deadline_us);
+    spec.sink_deliver_at_us = all.front().deliver_at_us;
     spec.other_sinks.assign(all.begin() + 1, all.end());
   });
   if (spec.written.has(Written::sinks)) return;
@@ -256,10 +282,10 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
 Spec read_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
   Spec spec;
   Mistakes mistakes;
-  const Reader read(object,
-                    {"id",          "source",   "sink",       "deadline_us", "bytes",    "stages",  "period_us",
-                     "release_us",  "rate_hz",  "trigger_us", "max_miss",    "priority", "standby", "protection",
-                     "survival_us", "attached", "labels",     "readmit",     "sources",  "sinks",   "params"},
+  const Reader read(object, {"id",        "source",     "sink",        "deadline_us", "bytes",    "stages",
+                             "period_us", "release_us", "rate_hz",     "trigger_us",  "max_miss", "priority",
+                             "standby",   "protection", "survival_us", "attached",    "labels",   "readmit",
+                             "sources",   "sinks",      "params",      "trigger",     "recipes",  "deliver_at_us"},
                     spec.written, mistakes);
   const bool is_graph = is_written_as_graph(read.fields());
   mistakes.attempt([&] { spec.id = read_id(object, read.fields(), id); });
@@ -268,6 +294,8 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   read_sinks(read, plant, admitted, spec);
   read.required("deadline_us",
                 [&](const Field& field) { spec.deadline_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
+  read.optional("deliver_at_us",
+                [&](const Field& field) { spec.deliver_at_us = field.integer<std::int32_t>(1, kMaxTimeUs); });
   mistakes.attempt([&] { read_period(read.fields(), plant.timing(), spec); });
   read.optional("stages", Written::stages, [&](const Field& field) {
     const Items items = field.items();
@@ -285,6 +313,7 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   spec.readmit = spec.attached;  // a real line must come back by itself after a loss of power
   read.optional("readmit", Written::readmit, [&](const Field& field) { spec.readmit = field.boolean(); });
   read.optional("params", [&](const Field& field) { spec.params = read_params(field); });
+  read.optional("recipes", [&](const Field& field) { spec.recipes = read_recipes(field, read.fields()); });
   const bool knows_protection = read.optional("protection", Written::protection, [&](const Field& field) {
     spec.protection = static_cast<Protection>(field.one_of({"none", "edge", "full", "zone"}));
   });
@@ -294,6 +323,8 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
       field.fail(R"(needs a protection of "edge", "full" or "zone", which says what is to be survived)");
   });
   if (is_graph && mistakes.empty()) mistakes.attempt([&] { connect_graph(read.fields(), plant, spec); });
+  if (mistakes.empty()) mistakes.attempt([&] { check_deliveries(read.fields(), plant, spec); });
+  if (mistakes.empty()) mistakes.attempt([&] { read_trigger(read.fields(), plant.timing(), spec); });
   if (mistakes.empty()) place_copies(spec);
   if (mistakes.empty()) mistakes.attempt([&] { check_states(read.fields(), plant, spec); });
   // Whoever gave the id knows which chain it is.

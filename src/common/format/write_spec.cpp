@@ -25,12 +25,13 @@ void put_sources(std::string& out, const Spec& spec, const Plant& plant) {
 
 // As they were stated, without their defaults.
 void put_sinks(std::string& out, const Spec& spec, const Plant& plant) {
-  Sinks sinks{{spec.sink, spec.sink_from, spec.sink_deadline_us}};
+  Sinks sinks{{spec.sink, spec.sink_from, spec.sink_deadline_us, spec.sink_deliver_at_us}};
   sinks.insert(sinks.end(), spec.other_sinks.begin(), spec.other_sinks.end());
   write_list(out += R"(,"sinks":)", sinks, [&](const Sink& sink) {
     put(out, R"({"node":)", plant.nodes()[sink.node].id);
     if (sink.from != Message::none) put(out, R"(,"from":)", name_in_spec(sink.from, spec, plant));
     if (sink.deadline_us != 0) put(out, R"(,"deadline_us":)", sink.deadline_us);
+    if (sink.deliver_at_us != 0) put(out, R"(,"deliver_at_us":)", sink.deliver_at_us);
     out += '}';
   });
 }
@@ -85,10 +86,11 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   put(out, R"({"id":)", spec.id);
   const bool lists_sources = !spec.other_sources.empty() || written.has(Written::sources);
   const bool lists_sinks = !spec.other_sinks.empty() || spec.sink_from != Message::none || spec.sink_deadline_us != 0 ||
-                           written.has(Written::sinks);
+                           spec.sink_deliver_at_us != 0 || written.has(Written::sinks);
   lists_sources ? put_sources(out, spec, plant) : put(out, R"(,"source":)", plant.nodes()[spec.source].id);
   lists_sinks ? put_sinks(out, spec, plant) : put(out, R"(,"sink":)", plant.nodes()[spec.sink].id);
   put(out, R"(,"deadline_us":)", spec.deadline_us);
+  if (spec.deliver_at_us != 0) put(out, R"(,"deliver_at_us":)", spec.deliver_at_us);
   if (!lists_sources) put(out, R"(,"bytes":)", spec.bytes);
   if (!spec.stages.empty() || written.has(Written::stages)) {
     out += R"(,"stages":)";
@@ -97,6 +99,10 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   if (spec.rate) {
     put(out, R"(,"rate_hz":)", spec.rate.hertz());
     put(out, R"(,"period_us":)", spec.rate.pattern_us());
+  } else if (spec.trigger) {
+    put(out, R"(,"trigger":{"min_gap_us":)", spec.trigger.min_gap_us);
+    put(out, R"(,"burst":)", spec.trigger.burst);
+    put(out, R"(},"period_us":)", spec.period_us);
   } else if (spec.period_us != plant.timing().cycle_us || written.has(Written::period)) {
     put(out, R"(,"period_us":)", spec.period_us);
   }
@@ -119,6 +125,10 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     out += '}';
   }
   if (!spec.params.empty()) out.append(R"(,"params":)").append(spec.params);
+  for (const Recipe& recipe : spec.recipes) {
+    put(out, &recipe == spec.recipes.data() ? R"(,"recipes":{)" : ",", recipe.name);
+    out.append(":").append(recipe.params).append(&recipe == &spec.recipes.back() ? "}" : "");
+  }
   if (spec.attached || written.has(Written::attached)) put(out, R"(,"attached":)", spec.attached);
   out += '}';
 }

@@ -240,6 +240,8 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant, Chan
   }
   write_host_loss(out, chain, plant);
   if (chain.spec->rate && !chain.over()) put_rate(out, *chain.spec, plant);
+  if (chain.spec->trigger && !chain.over())
+    put(out, R"(,"wait_us":)", instance_wait_us(*chain.spec, chain.spec->deadline_us));
   if (chain.timed) write_next(out += R"(,"next":)", chain, plant);
   if (chain.protection_missing) out += R"(,"protection_missing":true)";
   if (chain.trouble) {

@@ -30,19 +30,20 @@ constexpr std::int64_t wire_bytes(std::int64_t payload, const Grant& grant) {
 // Agents put at most so much around an attached chain's bytes in each frame: IPv6, UDP, a parcel's head and its seal.
 inline constexpr std::int64_t kPacketHeaders = 154;
 
-constexpr std::int64_t with_headers(std::int64_t bytes) {
+inline std::int64_t with_headers(const Spec& spec, std::int64_t bytes) {
+  if (spec.trigger) bytes += kMostManifestBytes;
   return bytes + kPacketHeaders * std::max<std::int64_t>(1, ceil_div(bytes, kFramePayload - kPacketHeaders));
 }
 
 // What a new grant for the spec must carry on a link, for a message of so many bytes.
 inline std::int64_t wire_bytes(const Spec& spec, std::int64_t bytes) {
-  return wire_bytes(spec.books_headers.value ? with_headers(bytes) : bytes);
+  return wire_bytes(spec.books_headers.value ? with_headers(spec, bytes) : bytes);
 }
 
 // What the grant carries on a link.
 inline std::int64_t wire_bytes(const Spec& spec, Message message, const Grant& grant) {
   const std::int64_t bytes = bytes_of(spec, message);
-  return wire_bytes(grant.books_headers || spec.books_headers.value ? with_headers(bytes) : bytes, grant);
+  return wire_bytes(grant.books_headers || spec.books_headers.value ? with_headers(spec, bytes) : bytes, grant);
 }
 
 // The largest piece of a message that must stay whole.

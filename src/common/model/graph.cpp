@@ -13,12 +13,13 @@ Sources sources_of(const Spec& spec) {
 }
 
 Sinks sinks_of(const Spec& spec) {
-  Sinks sinks{{spec.sink, spec.sink_from, spec.sink_deadline_us}};
+  Sinks sinks{{spec.sink, spec.sink_from, spec.sink_deadline_us, spec.sink_deliver_at_us}};
   sinks.insert(sinks.end(), spec.other_sinks.begin(), spec.other_sinks.end());
   for (Sink& sink : sinks) {
     if (sink.from == Message::none)
       sink.from = spec.stages.empty() ? sent_by(spec.source) : made_by(spec.stages.size() - 1);
     if (sink.deadline_us == 0) sink.deadline_us = spec.deadline_us;
+    if (sink.deliver_at_us == 0) sink.deliver_at_us = spec.deliver_at_us;
   }
   return sinks;
 }

@@ -19,7 +19,7 @@ using Sinks = absl::InlinedVector<Sink, 4>;
 using Messages = absl::InlinedVector<Message, 4>;
 using Ends = absl::InlinedVector<NodeIndex, 4>;
 
-// In the spec's order. Each sink has its `from` and its `deadline_us`.
+// In the spec's order. Each sink has its `from`, its `deadline_us` and its `deliver_at_us`.
 Sources sources_of(const Spec& spec);
 Sinks sinks_of(const Spec& spec);
 // The nodes of the sources and then of the sinks, each once.

@@ -11,6 +11,7 @@
 #include "model/message.h"
 #include "model/plant.h"
 #include "model/rate.h"
+#include "model/trigger.h"
 
 namespace hollowmere {
 
@@ -95,11 +96,12 @@ struct Source {
 
 struct Sink {
   NodeIndex node = 0;
-  Message from = Message::none;  // none for the last stage, or for the only source
-  std::int32_t deadline_us = 0;  // zero for the chain's
+  Message from = Message::none;    // none for the last stage, or for the only source
+  std::int32_t deadline_us = 0;    // zero for the chain's
+  std::int32_t deliver_at_us = 0;  // the same
   bool operator==(const Sink&) const = default;
 
-  TAGS(node = 1, from = 2, deadline_us = 3);
+  TAGS(node = 1, from = 2, deadline_us = 3, deliver_at_us = 4);
 };
 
 // The single failures that a chain must survive, however full the plant is.
@@ -127,7 +129,7 @@ struct Spec {
   NodeIndex sink = 0;
   std::int32_t deadline_us = 0;
   std::int32_t bytes = 0;
-  std::int32_t period_us = 0;  // with a rate, the least time between two instances
+  std::int32_t period_us = 0;  // with a rate, the least time between two instances; with a trigger, the standing one
   std::optional<std::int32_t> release_us;
   std::uint8_t priority = 5;  // 9 is repaired first
   bool standby = false;
@@ -144,14 +146,19 @@ struct Spec {
   Message sink_from = Message::none;  // of the first sink, as in Sink
   std::int32_t sink_deadline_us = 0;
   std::vector<Sink> other_sinks;
-  std::string params;            // the JSON text that each turn gets; empty if the spec has none
-  Unstored<bool> books_headers;  // set only inside the planner, for the grants that it makes
+  std::string params;  // the JSON text that each turn gets; empty if the spec has none
+  Trigger trigger;
+  std::vector<Recipe> recipes;  // by name
+  // A sink gets no result sooner after its release, or its trigger. Zero if it gets each when that is ready.
+  std::int32_t deliver_at_us = 0;
+  std::int32_t sink_deliver_at_us = 0;  // of the first sink, as in Sink
+  Unstored<bool> books_headers;         // set only inside the planner, for the grants that it makes
   bool operator==(const Spec&) const = default;
 
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
        standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, attached = 15,
        labels = 16, readmit = 17, rate = 20, other_sources = 30, sink_from = 31, sink_deadline_us = 32,
-       other_sinks = 33, params = 40);
+       other_sinks = 33, params = 40, trigger = 50, recipes = 51, deliver_at_us = 52, sink_deliver_at_us = 53);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;
@@ -176,9 +183,19 @@ inline std::int32_t longest_period_us(const Spec& spec) {
   return spec.period_us + (spec.rate.has_leap_slots() ? spec.rate.slot_us : 0);
 }
 
+// The most that a frame loses, on its way to such a deadline, by waiting for its instance.
+inline Micros instance_wait_us(const Spec& spec, Micros deadline_us) {
+  return spec.rate ? spec.rate.wait_us(deadline_us) : Micros{spec.trigger.burst} * spec.period_us;
+}
+
+// Whether the turns of the two get the same params, whichever recipe a frame has.
+inline bool have_same_params(const Spec& one, const Spec& other) {
+  return one.params == other.params && one.recipes == other.recipes;
+}
+
 // The part of the deadline in which a grant must carry a message, as its runs count time.
 inline Micros time_allowed_us(const Spec& spec, Micros deadline_us) {
-  return spec.rate ? deadline_us - spec.rate.wait_us(deadline_us) : deadline_us;
+  return deadline_us - instance_wait_us(spec, deadline_us);
 }
 inline Micros time_allowed_us(const Spec& spec) { return time_allowed_us(spec, spec.deadline_us); }
 

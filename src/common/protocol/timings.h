@@ -35,10 +35,11 @@ struct Measurement {
 struct Ages {
   std::string chain;
   NodeIndex sink = 0;
-  Micros deadline_us = 0;      // that the sink had for these results
-  analysis::Histogram recent;  // of the last 5 to 10 minutes
-  std::int64_t too_old = 0;    // so many of those were older than that deadline
-  TAGS(chain = 1, sink = 2, deadline_us = 3, recent = 4, too_old = 5);
+  Micros deadline_us = 0;        // that the sink had for these results
+  analysis::Histogram recent;    // of the last 5 to 10 minutes
+  std::int64_t too_old = 0;      // so many of those were older than that deadline
+  std::int64_t beyond_rate = 0;  // frames in that time that came sooner than the chain's `trigger` allows
+  TAGS(chain = 1, sink = 2, deadline_us = 3, recent = 4, too_old = 5, beyond_rate = 6);
 };
 
 // Results that a sink has got by their deadline, although their frames had fallen behind their booking on one hop.

@@ -100,7 +100,7 @@ bool changes_real_work(const Spec& before, const Spec& spec) {
     return std::tie(stage.out_bytes, stage.wcet_us, stage.wcet_us_on, stage.batch_us, stage.state_bytes);
   };
   return spec.attached &&
-         (before.params != spec.params ||
+         (!have_same_params(before, spec) || bool(before.trigger) != bool(spec.trigger) ||
           !std::ranges::equal(sources_of(before), sources_of(spec), {}, &Source::bytes, &Source::bytes) ||
           !std::ranges::equal(before.stages, spec.stages, {}, work, work));
 }

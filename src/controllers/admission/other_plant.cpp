@@ -29,9 +29,9 @@ Applicant translate(const Chain& chain, const Plant& from, const Plant& to,
   const bool same_slots =
       from.timing().slot_us == to.timing().slot_us && from.timing().hyperperiod_us == to.timing().hyperperiod_us;
   boost::json::value& spec = status.at("spec");
-  // A period must not follow the other plant's default, but a rate's pattern must follow its slots.
+  // A period must not follow the other plant's default, but a rate's or a trigger's must follow its slots.
   if (!chain.spec->rate) spec.as_object()["period_us"] = chain.spec->period_us;
-  if (chain.spec->rate && !same_slots) spec.as_object().erase("period_us");
+  if ((chain.spec->rate || chain.spec->trigger) && !same_slots) spec.as_object().erase("period_us");
   Applicant applicant{std::make_shared<const Spec>(format::read_spec(format::Field(spec), to, chain.id(), true))};
   if (!same_slots) return applicant;
   try {

@@ -340,7 +340,7 @@ class Diagnosis {
     const Slots slots = deadline_slots(plant_, spec_) + failure_.late;
     if (slots <= kLongestOfferUs / plant_.timing().slot_us) {
       const Micros path_us = slots * plant_.timing().slot_us;
-      refusal.best_deadline_us = path_us + spec_.rate.wait_us(path_us);
+      refusal.best_deadline_us = path_us + instance_wait_us(spec_, path_us);
     }
     return refusal;
   }

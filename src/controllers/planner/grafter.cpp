@@ -19,6 +19,7 @@ Grafter::Grafter(GrantSearch& search, const Spec& spec, const Terms& terms, cons
     : search_(search), plant_(search.plant()), spec_(spec), terms_(terms), division_(division), draft_(draft) {
   line_.period_us = spec.period_us;
   line_.rate = spec.rate;
+  line_.trigger = spec.trigger;
   line_.attached = spec.attached;
   line_.survival_us = spec.survival_us;
   line_.books_headers = spec.books_headers;
@@ -152,7 +153,7 @@ bool Grafter::try_fork(const Branch& branch, Fork fork, Slots delay, bool is_las
     failure_.routed = true;
     return false;
   }
-  line_.deadline_us = static_cast<std::int32_t>(window_us + (spec_.rate ? spec_.rate.wait_us(window_us) : 0));
+  line_.deadline_us = static_cast<std::int32_t>(window_us + instance_wait_us(spec_, window_us));
   line_.release_us = draft_.release_us ? std::optional<std::int32_t>(start % period * slot_us) : std::nullopt;
 
   SearchResult result = find(branch, waits);

@@ -65,7 +65,7 @@ bool is_rewired(const Spec& old, Message before, const Spec& spec, Message input
 // Whether a program would notice no difference between its parts in the two specs, nodes apart.
 bool is_same_program(const Spec& old, Check was, const Spec& spec, Check check) {
   if (was.kind != check.kind) return false;
-  if (check.kind != Check::sink && old.params != spec.params) return false;
+  if (check.kind != Check::sink && !have_same_params(old, spec)) return false;
   if (check.kind == Check::source) return sources_of(old)[was.index].bytes == sources_of(spec)[check.index].bytes;
   const auto is_same_kind = [&](Message before, Message input) {
     return program_bytes_of(old, before) == program_bytes_of(spec, input) && !is_rewired(old, before, spec, input);
