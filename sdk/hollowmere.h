@@ -8,7 +8,8 @@
  *     if (hm_next(&stage, &turn, -1)) hm_done(&stage, inspect(turn.input, turn.input_length, turn.output));
  *   }
  *
- * Use each hm_program from one thread at a time. Times are microseconds on CLOCK_MONOTONIC, as hm_now_us() gives them.
+ * Use each hm_program from one thread at a time; an hm_group lets one thread serve many. Times are microseconds on
+ * CLOCK_MONOTONIC, as hm_now_us() gives them.
  */
 #ifndef HOLLOWMERE_H
 #define HOLLOWMERE_H
@@ -22,6 +23,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -90,8 +92,9 @@ struct hm_origin {
  * `turn`. If it takes that late, it at once sets the first byte of the result's output, where there is one. The rest
  * of that is an hm_result_output, if it is so long.
  * A source's `attached` may have an output, of an int64_t, in which the agent keeps what hm_first_turn_us() gives.
- * The input memory also holds the hm_origin_records. */
-enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT };
+ * The input memory also holds the hm_origin_records.
+ * A program may take its turns and results from an hm_ring instead, and answer them there. */
+enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT, HM_BELL };
 enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
 enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
 /* As `details`: it maps both files whole, whatever their size. Others are given only the first HM_MEMORY_BYTES, and get
@@ -108,6 +111,9 @@ enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
 /* A sink that takes longer than a period twice in so many results is too slow. */
 enum { HM_SLOW_AGAIN_WITHIN = 128 };
 enum { HM_OLDEST_FRAME_S = 1800 };
+/* A group hands out nothing unless it has seen so recently that its agent has not hung up. No other agent or process
+ * takes over as fast. */
+enum { HM_LOOK_EVERY_US = 200 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -162,6 +168,62 @@ struct hm_origin_record {
   char name[HM_TEXT_BYTES], node[HM_TEXT_BYTES];
 };
 
+/* An `attached` whose `number` is not 0 offers an hm_post, at the start of the output memory. That number names the
+ * post's board, and its `instance` names the agent's process. A program accepts with this in place of `ready`. It uses
+ * its own board, or one that a program of the same user has at the same agent, and chooses its number on that. */
+struct hm_ring_ready_record {
+  struct hm_answer_record ready;
+  uint64_t board;
+  uint32_t member, unused;
+};
+
+/* Says which members have something new in their rings. A reader that is HM_QUEUE_LENGTH behind looks at all.
+ *
+ * The writer adds a member and raises `written`. After a full fence it reads `awaited`. If that differs from `written`
+ * and from what it was at the last bell, it sends a bell: HM_BELL as a uint32_t, on any member's socket.
+ * The reader sets `awaited` to `written` before it sleeps, and after a full fence looks once more. */
+enum { HM_QUEUE_LENGTH = 512, HM_MOST_MEMBERS = 1 << 16 };
+struct hm_queue {
+  uint32_t written, unused[15];
+  uint32_t awaited, also_unused[15];
+  uint16_t members[HM_QUEUE_LENGTH];
+};
+
+struct hm_board {
+  struct hm_queue to_program, to_agent;
+};
+
+/* The answer counts once it has the record's `number`, so write that last. The slot is then the agent's again. */
+struct hm_slot {
+  struct hm_long_answer_record answer;
+  struct hm_result_output result_output;
+  union {
+    struct hm_agent_record record;
+    char room[704];
+  } sent;
+};
+
+/* The agent raises `sent` by a whole batch at a time. Their `number`s count from 1. The program says in `taken` how
+ * many it has read. */
+struct hm_ring {
+  uint32_t sent, unused[15];
+  uint8_t order[HM_MOST_FRAMES]; /* the slot of each record, by the count of those before it */
+  uint32_t taken, also_unused[31];
+  struct hm_slot slots[HM_MOST_FRAMES];
+};
+
+struct hm_post {
+  struct hm_board board;
+  char unused[4096 - sizeof(struct hm_board)];
+  struct hm_ring ring;
+};
+
+/* A program's end of a board. */
+struct hm_desk {
+  struct hm_board* board; /* or NULL */
+  uint32_t written, rung_for;
+};
+
 struct hm_program {
   char problem[HM_TEXT_BYTES]; /* why it is not attached; empty while it is */
   int socket;                  /* to poll for input; -1 between agents. Call hm_next() every 50 ms in any case */
@@ -170,10 +232,14 @@ struct hm_program {
   void (*pin)(const void* memory, size_t bytes);
   void (*unpin)(const void* memory);
   /* The rest is private. */
-  char path[4096];
-  struct hm_attach_record attach;
-  struct hm_agent_record records[HM_MOST_FRAMES];
-  int taken, ended; /* of those */
+  struct hm_ring* ring; /* NULL if the records come on the socket */
+  struct hm_desk* desk; /* its own or its group's */
+  struct hm_desk own_desk;
+  struct hm_group* group;
+  struct hm_program* next_due;
+  int member, is_due, is_too_slow;
+  uint32_t ring_taken;
+  int taken, ended; /* of `records` */
   int took_late;
   struct hm_long_answer_record next_answer; /* what is known of it so far */
   int64_t last_reset, told_reset;           /* the instances of those that a sink has got, and has been told of */
@@ -185,6 +251,28 @@ struct hm_program {
   const int64_t* first_turn_us;
   void* memory[2];
   size_t memory_bytes[2];
+  uint8_t slots[HM_MOST_FRAMES];
+  struct hm_agent_record records[HM_MOST_FRAMES];
+  struct hm_attach_record attach;
+  char path[4096];
+};
+
+/* Any sources, stages and sinks that one thread serves. It is woken once for all that is due, and while it is busy a
+ * turn costs no system call. Begin with one that is all zero. */
+struct hm_group {
+  /* All is private. */
+  struct hm_program** members;
+  int count, next_to_attach;
+  struct hm_program *first_due, *last_due, *served;
+  int epoll;
+  pid_t opened_by;
+  struct epoll_event* events;
+  int64_t look_at_us, attach_at_us;
+  struct hm_desk desk; /* for the members at one agent; any others ring their own bells */
+  int at_desk;
+  uint32_t read;
+  uint64_t board_number;
+  int64_t agent;
 };
 
 static inline int64_t hm_now_us(void) {
@@ -244,12 +332,19 @@ static inline int hm_open(struct hm_program* self, enum hm_role role, const char
   return snprintf(self->path, sizeof self->path, "%s/programs/%s", directory, link) < (int)sizeof self->path;
 }
 
+static inline int hm_shares_desk_(const struct hm_program* self) { return self->desk && self->desk != &self->own_desk; }
+
 /* Leaves the agent. A later hm_next() attaches again. */
 static inline void hm_close(struct hm_program* self) {
   /* A forked child may have a copy of the socket. The place is its parent's alone to give up. */
   if (self->socket >= 0 && self->attached_by == getpid()) shutdown(self->socket, SHUT_RDWR);
+  if (self->socket >= 0 && self->group && self->group->opened_by == getpid())
+    epoll_ctl(self->group->epoll, EPOLL_CTL_DEL, self->socket, NULL);
   if (self->socket >= 0) close(self->socket);
+  if (hm_shares_desk_(self) && --self->group->at_desk == 0) munmap(self->desk->board, sizeof(struct hm_board));
   self->socket = -1;
+  self->ring = NULL;
+  self->desk = NULL;
   self->first_turn_us = NULL;
   self->taken = self->ended = 0;
   memset(&self->next_answer, 0, sizeof self->next_answer);
@@ -269,19 +364,43 @@ static inline void hm_give_up_(struct hm_program* self, const char* problem) {
 }
 
 /* If the agent has gone, the next read finds out. */
-static inline void hm_send_(struct hm_program* self, struct hm_answer_record answer) {
+static inline int hm_send_(const struct hm_program* self, const void* record, size_t size) {
+  ssize_t sent = 0;
+  while ((sent = send(self->socket, record, size, MSG_NOSIGNAL)) < 0 && errno == EINTR) continue;
+  return sent >= 0;
+}
+
+static inline void hm_tell_agent_(struct hm_program* self) {
+  const uint32_t bell = HM_BELL;
+  struct hm_desk* desk = self->desk;
+  struct hm_queue* queue = &desk->board->to_agent;
+  __atomic_store_n(&queue->members[desk->written++ % HM_QUEUE_LENGTH], (uint16_t)self->member, __ATOMIC_RELEASE);
+  __atomic_store_n(&queue->written, desk->written, __ATOMIC_SEQ_CST);
+  const uint32_t awaited = __atomic_load_n(&queue->awaited, __ATOMIC_SEQ_CST);
+  if (awaited != desk->written && awaited != desk->rung_for && hm_send_(self, &bell, sizeof bell))
+    desk->rung_for = awaited;
+}
+
+/* Answers the record at that index. */
+static inline void hm_answer_(struct hm_program* self, int index, enum hm_outcome outcome, size_t length) {
   struct hm_long_answer_record* whole = &self->next_answer;
-  const size_t size = whole->has_kept || whole->has_taken ? sizeof *whole : sizeof answer;
+  const struct hm_answer_record answer = {HM_DONE, (uint32_t)outcome, self->records[index].number, length};
   whole->answer = answer;
-  while (send(self->socket, whole, size, MSG_NOSIGNAL) < 0 && errno == EINTR) continue;
+  if (self->ring) {
+    struct hm_long_answer_record* shared = &self->ring->slots[self->slots[index]].answer;
+    const size_t rest = offsetof(struct hm_answer_record, length);
+    shared->answer.outcome = answer.outcome;
+    memcpy((char*)shared + rest, (const char*)whole + rest, sizeof *whole - rest);
+    __atomic_store_n(&shared->answer.number, answer.number, __ATOMIC_RELEASE);
+    hm_tell_agent_(self);
+  } else {
+    hm_send_(self, whole, whole->has_kept || whole->has_taken ? sizeof *whole : sizeof answer);
+  }
   memset(whole, 0, sizeof *whole);
 }
 
 static inline void hm_end_(struct hm_program* self, enum hm_outcome outcome, size_t length) {
-  if (self->ended == self->taken) return;
-  const struct hm_answer_record answer = {HM_DONE, (uint32_t)(self->took_late ? HM_TOOK_LATE : outcome),
-                                          self->records[self->ended++].number, length};
-  hm_send_(self, answer);
+  if (self->ended < self->taken) hm_answer_(self, self->ended++, self->took_late ? HM_TOOK_LATE : outcome, length);
 }
 
 /* Leaves a copy of `data` as the next turn's state, if this turn ends with hm_done() or hm_skip(). Without it the state
@@ -326,7 +445,8 @@ static inline int64_t hm_first_turn_us(const struct hm_program* self) {
 }
 
 static inline int hm_has_ended_(const int64_t* lease_us) {
-  return lease_us && hm_now_us() > __atomic_load_n(lease_us, __ATOMIC_RELAXED);
+  if (!lease_us || __atomic_load_n(lease_us, __ATOMIC_RELAXED) == INT64_MAX) return 0;
+  return hm_now_us() > __atomic_load_n(lease_us, __ATOMIC_RELAXED);
 }
 
 /* Whether no other host of a sink's device can have given out a later result by now. A sink gets no result of which
@@ -386,7 +506,29 @@ static inline void* hm_map_sparse_(int file, size_t bytes, int protection) {
   return grown == -1 ? NULL : (void*)grown;
 }
 
-static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights) {
+/* The group's first member lends it its board, which is mapped again so that it can outlast that member. */
+static inline void hm_take_ring_(struct hm_program* self, const struct hm_agent_record* welcome, int outputs) {
+  struct hm_post* post = (struct hm_post*)self->memory[1];
+  struct hm_group* group = self->group;
+  const struct hm_desk own = {&post->board, 0, UINT32_MAX};
+  self->ring = &post->ring;
+  self->ring_taken = 0;
+  self->own_desk = own;
+  self->desk = &self->own_desk;
+  if (group && group->at_desk == 0) {
+    group->desk = own;
+    group->desk.board = (struct hm_board*)hm_map_sparse_(outputs, sizeof(struct hm_board), PROT_READ | PROT_WRITE);
+    group->read = 0;
+    group->board_number = welcome->number;
+    group->agent = welcome->instance;
+  }
+  if (!group || !group->desk.board || group->agent != welcome->instance) return;
+  self->desk = &group->desk;
+  ++group->at_desk;
+}
+
+static inline void hm_map_(struct hm_program* self, const struct hm_agent_record* welcome,
+                           const struct cmsghdr* rights) {
   const int add_seals = 1033, future_write = 16; /* hidden like O_PATH */
   int files[2];
   if (!rights || rights->cmsg_len != CMSG_LEN(sizeof files)) {
@@ -398,18 +540,24 @@ static inline void hm_map_(struct hm_program* self, const struct cmsghdr* rights
     self->memory_bytes[i] =
         self->attach.details == HM_MAPS_ALL ? (size_t)lseek(files[i], 0, SEEK_END) : (size_t)HM_MEMORY_BYTES;
     self->memory[i] = hm_map_sparse_(files[i], self->memory_bytes[i], i == 0 ? PROT_READ : PROT_READ | PROT_WRITE);
+    if (i == 1 && self->memory[1] && welcome->number != 0) hm_take_ring_(self, welcome, files[1]);
     if (i == 1) fcntl(files[i], add_seals, future_write);
     close(files[i]);
   }
-  if (self->memory[0] && self->memory[1]) {
-    struct hm_answer_record ready = {HM_READY, HM_MINDS_LEASES, (uint64_t)self->clock_offset_us, 0};
-    if (self->clock_offset_us != INT64_MIN) ready.length = HM_STATES_OFFSET;
-    self->problem[0] = 0;
-    if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);
-    hm_send_(self, ready);
-  } else {
+  if (!self->memory[0] || !self->memory[1]) {
     hm_give_up_(self, "cannot map the shared memory");
+    return;
   }
+  const struct hm_ring_ready_record ready = {{HM_READY, HM_MINDS_LEASES, (uint64_t)self->clock_offset_us,
+                                              self->clock_offset_us != INT64_MIN ? (uint64_t)HM_STATES_OFFSET : 0},
+                                             hm_shares_desk_(self) ? self->group->board_number : welcome->number,
+                                             (uint32_t)self->member,
+                                             0};
+  self->problem[0] = 0;
+  if (welcome->output_capacity >= sizeof(int64_t))
+    self->first_turn_us = (const int64_t*)(const void*)((const char*)self->memory[1] + welcome->output_offset);
+  if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);
+  hm_send_(self, &ready, self->ring ? sizeof ready : sizeof ready.ready);
 }
 
 /* The agent has hung up, so a spare or another host may have had later instances than those that still wait. */
@@ -421,32 +569,67 @@ static inline void hm_drop_backlog_(struct hm_program* self) {
 }
 
 /* Adds one to `taken` if the record is a turn or a result. */
-static inline void hm_receive_(struct hm_program* self, const struct pollfd* polled) {
-  if (polled->revents & POLLHUP) {
-    hm_drop_backlog_(self);
-    return;
-  }
-  struct hm_agent_record* record = &self->records[self->taken];
+static inline void hm_read_socket_(struct hm_program* self) {
+  struct hm_agent_record record;
   size_t control[CMSG_SPACE(2 * sizeof(int)) / sizeof(size_t)];
-  struct iovec part = {record, sizeof *record};
+  struct iovec part = {&record, sizeof record};
   struct msghdr message;
-  memset(record, 0, sizeof *record);
+  memset(&record, 0, sizeof record);
   memset(&message, 0, sizeof message);
   message.msg_iov = &part;
   message.msg_iovlen = 1;
   message.msg_control = control;
   message.msg_controllen = sizeof control;
-  if (recvmsg(self->socket, &message, MSG_CMSG_CLOEXEC) < (ssize_t)offsetof(struct hm_agent_record, origins_offset)) {
+  const ssize_t size = recvmsg(self->socket, &message, MSG_CMSG_CLOEXEC);
+  if (record.kind == HM_BELL || (size < 0 && errno == EAGAIN)) return;
+  if (size < (ssize_t)offsetof(struct hm_agent_record, origins_offset)) {
     hm_give_up_(self, "the agent has gone");
-  } else if (record->kind == HM_REFUSED) {
-    hm_give_up_(self, record->text);
-  } else if (record->kind == HM_ATTACHED) {
-    hm_map_(self, CMSG_FIRSTHDR(&message));
-    if (self->memory[1] && record->output_capacity >= sizeof(int64_t))
-      self->first_turn_us = (const int64_t*)(const void*)((const char*)self->memory[1] + record->output_offset);
+  } else if (record.kind == HM_REFUSED) {
+    hm_give_up_(self, record.text);
+  } else if (record.kind == HM_ATTACHED) {
+    hm_map_(self, &record, CMSG_FIRSTHDR(&message));
   } else {
-    ++self->taken;
+    self->records[self->taken++] = record;
   }
+}
+
+static inline int hm_has_record_(const struct hm_program* self) {
+  return self->ring && __atomic_load_n(&self->ring->sent, __ATOMIC_SEQ_CST) != self->ring_taken;
+}
+
+static inline void hm_ask_for_bell_(struct hm_board* board) {
+  struct hm_queue* queue = &board->to_program;
+  __atomic_store_n(&queue->awaited, __atomic_load_n(&queue->written, __ATOMIC_ACQUIRE), __ATOMIC_SEQ_CST);
+}
+
+/* A bell stays in the socket until the ring is empty, for those who poll that. */
+static inline void hm_take_bell_(struct hm_program* self) {
+  if (hm_shares_desk_(self) || hm_has_record_(self)) return;
+  hm_ask_for_bell_(self->desk->board);
+  if (!hm_has_record_(self)) hm_read_socket_(self);
+}
+
+/* Gives what poll() says of its socket, or -1 after a signal. Its group has looked for one that shares a desk. */
+static inline int hm_await_(const struct hm_program* self, int wait_ms) {
+  const int is_in_batch = self->taken > 0 && self->records[self->taken - 1].frames_after > 0;
+  if (hm_shares_desk_(self) || (self->ring && is_in_batch)) return hm_has_record_(self) ? POLLIN : 0;
+  struct pollfd watched = {self->socket, POLLIN, 0};
+  return poll(&watched, 1, wait_ms) < 0 ? -1 : watched.revents;
+}
+
+/* Adds one to `taken` if a turn or a result has come. */
+static inline void hm_receive_(struct hm_program* self, int polled) {
+  if (polled & POLLHUP) {
+    hm_drop_backlog_(self);
+    return;
+  }
+  if (hm_has_record_(self)) {
+    const uint8_t slot = self->ring->order[self->ring_taken++ % HM_MOST_FRAMES] % HM_MOST_FRAMES;
+    self->slots[self->taken] = slot;
+    self->records[self->taken++] = self->ring->slots[slot].sent.record;
+    __atomic_store_n(&self->ring->taken, self->ring_taken, __ATOMIC_RELAXED);
+  }
+  self->ring ? hm_take_bell_(self) : hm_read_socket_(self);
 }
 
 /* A sink may not get the first result of a new state, so it is told with the first payload that it does get. */
@@ -467,15 +650,15 @@ static inline const int64_t* hm_lease_of_(const struct hm_program* self, const s
 
 static inline void hm_drop_if_overtaken_(struct hm_program* self) {
   if (self->taken != 1 || !hm_has_ended_(hm_lease_of_(self, &self->records[0]))) return;
-  const struct hm_answer_record answer = {HM_DONE, HM_TOOK_LATE, self->records[0].number, 0};
-  hm_send_(self, answer);
+  hm_answer_(self, 0, HM_TOOK_LATE, 0);
   self->taken = 0;
 }
 
 static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
   const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
-  self->took_late = record->kind == HM_RESULT && is_good && hm_now_us() > record->finish_by_us;
-  if (record->kind == HM_RESULT) self->back_by_us = hm_now_us() + record->period_us;
+  const int64_t now_us = record->kind == HM_RESULT ? hm_now_us() : 0;
+  self->took_late = record->kind == HM_RESULT && is_good && now_us > record->finish_by_us;
+  if (record->kind == HM_RESULT) self->back_by_us = now_us + record->period_us;
   turn->chain = record->text;
   turn->instance = record->instance;
   turn->release_us = record->release_us;
@@ -509,15 +692,16 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->node = hm_origin_at(turn, turn->origin_count - 1).node;
 }
 
-/* Whether a sink has taken longer than a period again. After a single pause it catches up by itself. */
-static inline int hm_is_too_slow_(struct hm_program* self) {
-  const int64_t back_by_us = self->back_by_us;
-  const int was_slow = self->slow_for > 0;
+/* Fails what is still open, and notes whether a sink has taken longer than a period again. After a single pause it
+ * catches up by itself. */
+static inline void hm_come_back_(struct hm_program* self, int64_t now_us) {
+  while (self->ended < self->taken) hm_fail(self);
+  self->taken = self->ended = 0;
+  if (self->back_by_us == 0) return;
+  const int was_slow = self->slow_for > 0, is_slow = now_us > self->back_by_us;
   self->back_by_us = 0;
-  if (back_by_us == 0) return 0;
-  const int is_slow = hm_now_us() > back_by_us;
   self->slow_for = is_slow ? (int)HM_SLOW_AGAIN_WITHIN : self->slow_for - was_slow;
-  return is_slow && was_slow;
+  self->is_too_slow = is_slow && was_slow;
 }
 
 /* Goes on to the first result that is still in time, or else the last that has come by `end_us`. */
@@ -530,46 +714,196 @@ static inline void hm_skip_overdue_(struct hm_program* self, int64_t end_us) {
     const int64_t left_us = end_us - hm_now_us();
     int64_t wait_us = is_late && result->finish_by_us < began_us ? result->period_us + 10000 : 0;
     if (wait_us > left_us) wait_us = left_us > 0 ? left_us : 0;
-    struct pollfd watched = {self->socket, POLLIN, 0};
-    if (poll(&watched, 1, (int)(wait_us / 1000)) <= 0) return;
+    const int polled = hm_await_(self, (int)(wait_us / 1000));
+    if (polled <= 0) return;
+    if (self->ring && !(polled & POLLHUP) && !hm_has_record_(self)) {
+      hm_take_bell_(self);
+      continue;
+    }
     const uint32_t skipped = result->skipped + 1;
-    const struct hm_answer_record answer = {HM_DONE, HM_TOOK_LATE, result->number, 0};
-    hm_send_(self, answer);
+    hm_answer_(self, 0, HM_TOOK_LATE, 0);
     self->taken = 0;
-    hm_receive_(self, &watched);
+    hm_receive_(self, polled);
     result->skipped += skipped;
   }
+}
+
+static inline int hm_ms_until_(int64_t end_us) {
+  if (end_us == INT64_MAX) return -1;
+  const int64_t left_us = end_us > 0 ? end_us - hm_now_us() : 0;
+  return left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
+}
+
+/* `end_us` is 0 for no wait, and INT64_MAX for no end. */
+static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int room, int64_t end_us) {
+  while (self->taken == 0 ||
+         (self->records[self->taken - 1].frames_after > 0 && self->taken < room && self->taken < HM_MOST_FRAMES)) {
+    if (self->socket < 0 && !self->group && hm_now_us() >= self->retry_at_us) hm_connect_(self);
+    int wait_ms = hm_ms_until_(end_us);
+    if (self->taken > 0 || (self->socket < 0 && (wait_ms < 0 || wait_ms > 10))) wait_ms = 10;
+    const int polled = hm_await_(self, wait_ms);
+    if (polled > 0) hm_receive_(self, polled);
+    if (self->is_too_slow) hm_skip_overdue_(self, end_us);
+    hm_drop_if_overtaken_(self);
+    if (polled < 0 || (polled == 0 && (self->taken > 0 || hm_ms_until_(end_us) == 0))) break;
+  }
+  self->is_too_slow = 0;
+  for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);
+  return self->taken;
 }
 
 /* Waits for the next batch, and attaches whenever it has to. Frames that are still open fail. Returns how many of
  * `turns` it has filled; if that is `room`, the rest of the batch comes with the next call. Returns 0 if a signal came,
  * or if `timeout_ms` has passed; -1 waits for ever. Any library's handler counts as a signal, so call it again then. */
 static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, int room, int timeout_ms) {
-  const int64_t end_us = hm_now_us() + (int64_t)timeout_ms * 1000;
+  const int64_t now_us = hm_now_us();
   if (self->attached_by != getpid()) hm_close(self); /* a forked child attaches for itself */
-  while (self->ended < self->taken) hm_fail(self);
-  self->taken = self->ended = 0;
-  const int is_too_slow = hm_is_too_slow_(self);
-  while (self->taken == 0 ||
-         (self->records[self->taken - 1].frames_after > 0 && self->taken < room && self->taken < HM_MOST_FRAMES)) {
-    if (self->socket < 0 && hm_now_us() >= self->retry_at_us) hm_connect_(self);
-    const int64_t left_us = end_us - hm_now_us();
-    int wait_ms = timeout_ms < 0 ? -1 : left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
-    if (self->taken > 0 || (self->socket < 0 && (wait_ms < 0 || wait_ms > 10))) wait_ms = 10;
-    struct pollfd watched = {self->socket, POLLIN, 0};
-    const int readable = poll(&watched, 1, wait_ms);
-    if (readable > 0) hm_receive_(self, &watched);
-    if (is_too_slow) hm_skip_overdue_(self, timeout_ms < 0 ? INT64_MAX : end_us);
-    hm_drop_if_overtaken_(self);
-    if (readable < 0 || (readable == 0 && (self->taken > 0 || (timeout_ms >= 0 && hm_now_us() >= end_us)))) break;
-  }
-  for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);
-  return self->taken;
+  hm_come_back_(self, now_us);
+  if (self->group) return 0;
+  return hm_take_(self, turns, room, timeout_ms < 0 ? INT64_MAX : now_us + (int64_t)timeout_ms * 1000);
 }
 
 /* The same for one turn or result. The frames of a batch come one after another. */
 static inline int hm_next(struct hm_program* self, struct hm_turn* turn, int timeout_ms) {
   return hm_next_batch(self, turn, 1, timeout_ms);
+}
+
+/* Adds a program that has been opened. It must stay where it is, and gets its turns only through the group from now on.
+ * Returns 0 if it has a group, or if there is no memory. */
+static inline int hm_group_add(struct hm_group* self, struct hm_program* program) {
+  const size_t count = (size_t)self->count + 1;
+  if (program->group || count > HM_MOST_MEMBERS) return 0;
+  void* members = realloc(self->members, count * sizeof *self->members);
+  if (members) self->members = (struct hm_program**)members;
+  void* events = realloc(self->events, count * sizeof *self->events);
+  if (events) self->events = (struct epoll_event*)events;
+  if (!members || !events) return 0;
+  hm_close(program);
+  program->group = self;
+  program->member = self->count++;
+  self->members[program->member] = program;
+  self->attach_at_us = 0;
+  return 1;
+}
+
+/* All members leave their agents, and the group is empty again. */
+static inline void hm_group_close(struct hm_group* self) {
+  for (int i = 0; i < self->count; ++i) {
+    hm_close(self->members[i]);
+    self->members[i]->group = NULL;
+    self->members[i]->is_due = 0;
+  }
+  if (self->opened_by != 0) close(self->epoll);
+  free(self->members);
+  free(self->events);
+  memset(self, 0, sizeof *self);
+}
+
+static inline void hm_mark_due_(struct hm_group* self, struct hm_program* member) {
+  if (member->is_due) return;
+  member->is_due = 1;
+  member->next_due = NULL;
+  *(self->first_due ? &self->last_due->next_due : &self->first_due) = member;
+  self->last_due = member;
+}
+
+static inline void hm_read_board_(struct hm_group* self) {
+  if (self->at_desk == 0) return;
+  const struct hm_queue* queue = &self->desk.board->to_program;
+  const uint32_t from = self->read;
+  self->read = __atomic_load_n(&queue->written, __ATOMIC_SEQ_CST);
+  for (uint32_t at = from; at != self->read && self->read - from < HM_QUEUE_LENGTH; ++at) {
+    const int member = __atomic_load_n(&queue->members[at % HM_QUEUE_LENGTH], __ATOMIC_ACQUIRE);
+    if (member < self->count) hm_mark_due_(self, self->members[member]);
+  }
+  if (from == self->read || __atomic_load_n(&queue->written, __ATOMIC_ACQUIRE) - from < HM_QUEUE_LENGTH) return;
+  for (int i = 0; i < self->count; ++i) {
+    if (hm_has_record_(self->members[i])) hm_mark_due_(self, self->members[i]);
+  }
+}
+
+/* A few at a time, so that the others' turns do not wait for it. */
+static inline void hm_attach_members_(struct hm_group* self, int64_t now_us) {
+  int left = 4;
+  for (int tried = 0; tried < self->count && left > 0; ++tried) {
+    struct hm_program* member = self->members[self->next_to_attach = (self->next_to_attach + 1) % self->count];
+    if (member->socket >= 0 || now_us < member->retry_at_us) continue;
+    --left;
+    hm_connect_(member);
+    struct epoll_event event = {EPOLLIN, {member}};
+    if (member->socket >= 0 && epoll_ctl(self->epoll, EPOLL_CTL_ADD, member->socket, &event) != 0)
+      hm_give_up_(member, strerror(errno));
+  }
+  self->attach_at_us = now_us + (left == 0 ? 2000 : 50000);
+}
+
+/* Looks at all sockets. Returns 0 after a signal. */
+static inline int hm_look_(struct hm_group* self, int wait_ms) {
+  const int64_t began_us = hm_now_us();
+  const int count = self->count > 0 && self->opened_by != 0
+                        ? epoll_wait(self->epoll, self->events, self->count, wait_ms)
+                        : poll(NULL, 0, wait_ms);
+  self->look_at_us = count < 0 ? 0 : began_us + HM_LOOK_EVERY_US;
+  for (int i = 0; i < count; ++i) {
+    struct hm_program* member = (struct hm_program*)self->events[i].data.ptr;
+    if (self->events[i].events & EPOLLHUP) {
+      hm_drop_backlog_(member);
+    } else if (hm_shares_desk_(member) || !member->memory[1]) {
+      hm_read_socket_(member);
+    } else {
+      hm_mark_due_(self, member);
+    }
+  }
+  return count >= 0;
+}
+
+/* As hm_next_batch(), for whichever member has something, which it puts into `program`. A result is ended by the next
+ * call. A turn may stay open while other members are served. */
+static inline int hm_group_next_batch(struct hm_group* self, struct hm_program** program, struct hm_turn* turns,
+                                      int room, int timeout_ms) {
+  int64_t now_us = hm_now_us();
+  const int64_t end_us = timeout_ms < 0 ? INT64_MAX : now_us + (int64_t)timeout_ms * 1000;
+  if (self->opened_by != getpid()) { /* a forked child attaches for itself */
+    for (int i = 0; i < self->count; ++i) hm_close(self->members[i]);
+    if (self->opened_by != 0) close(self->epoll);
+    self->epoll = epoll_create1(EPOLL_CLOEXEC);
+    self->opened_by = self->epoll < 0 ? 0 : getpid();
+  }
+  if (self->served && self->served->attach.role == HM_SINK) hm_come_back_(self->served, now_us);
+  *program = self->served = NULL;
+  for (int has_waited = 0;; now_us = hm_now_us()) {
+    if (now_us >= self->attach_at_us) hm_attach_members_(self, now_us);
+    if (now_us >= self->look_at_us && !hm_look_(self, 0)) return 0;
+    if (!self->first_due) hm_read_board_(self);
+    if (!self->first_due && self->at_desk > 0) {
+      hm_ask_for_bell_(self->desk.board);
+      hm_read_board_(self);
+    }
+    struct hm_program* member = self->first_due;
+    if (!member) {
+      if (has_waited && now_us >= end_us) return 0;
+      has_waited = 1;
+      if (!hm_look_(self, hm_ms_until_(end_us < self->attach_at_us ? end_us : self->attach_at_us))) return 0;
+      continue;
+    }
+    self->first_due = member->next_due;
+    member->is_due = 0;
+    if (member->ring && !hm_has_record_(member)) hm_take_bell_(member);
+    if (member->ring && !hm_has_record_(member)) continue;
+    hm_come_back_(member, now_us);
+    const int taken = hm_take_(member, turns, room, 0);
+    if (hm_has_record_(member)) hm_mark_due_(self, member);
+    if (taken == 0) continue;
+    *program = self->served = member;
+    return taken;
+  }
+}
+
+/* The same for one turn or result. Returns its program, or NULL. */
+static inline struct hm_program* hm_group_next(struct hm_group* self, struct hm_turn* turn, int timeout_ms) {
+  struct hm_program* program = NULL;
+  hm_group_next_batch(self, &program, turn, 1, timeout_ms);
+  return program;
 }
 // NOLINTEND
 

@@ -8,6 +8,7 @@ Times are microseconds on the monotonic clock, as now_us() gives them. hollowmer
 from __future__ import annotations
 
 import array
+import collections
 import contextlib
 import fcntl
 import functools
@@ -17,18 +18,20 @@ import logging
 import marshal
 import mmap
 import os
+import platform
 import select
 import socket
 import struct
+import threading
 import time
 import traceback
 import weakref
-from typing import Any, Callable, Collection, ContextManager, Generic, Iterator, NamedTuple, TypeVar
+from typing import Any, Callable, Collection, ContextManager, Generic, Iterable, Iterator, NamedTuple, TypeVar
 
-__all__ = ["Program", "Result", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
+__all__ = ["Group", "Program", "Result", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
 
 _SOURCE, _STAGE, _SINK = 1, 2, 3
-_ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT = range(1, 8)
+_ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT, _BELL = range(1, 9)
 _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
@@ -40,14 +43,24 @@ _REST_OF_BATCH_MS = 10
 _SLOW_AGAIN_WITHIN = 128  # results; a sink that takes longer than a period twice in so many is too slow
 _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
-_ANSWER_RECORD = struct.Struct("=IIQQ")
+_ANSWER_HEAD, _ANSWER_REST = struct.Struct("=IIQ"), struct.Struct("=QIIQq")  # a short one ends with its length
 _READY_RECORD = struct.Struct("=IIqQ")
-_ANSWER_DETAILS = struct.Struct("=IIQq")  # follows an answer that has kept a state, or says when its frame was taken
 _AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
 _LEASE_OFFSET, _RESULT_OUTPUT_BYTES = 8, 16
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
 _OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
+_RING_READY_DETAILS = struct.Struct("=QII")
+_BELL_RECORD = struct.pack("=I", _BELL)
+# Python has no memory fences. This processor keeps the order of all but a load after a store, which _fence() sees to.
+_TAKES_RINGS = platform.machine() == "x86_64"
+_QUEUE_LENGTH, _MOST_MEMBERS, _MOST_FRAMES = 512, 1 << 16, 64
+_QUEUE_BYTES, _AWAITED, _QUEUE_HEAD_BYTES = 1152, 16, 128  # an hm_queue; the second counts in its words
+_RING_AT, _ORDER_AT, _SLOTS_AT, _SLOT_BYTES = 4096, 4160, 4352, 768  # in an hm_post
+_SENT, _TAKEN = 0, 32  # among a ring's words
+_SLOT_RECORD_AT = 64
+_WORD = 0xFFFFFFFF
+_LOOK_EVERY_US = 200  # as HM_LOOK_EVERY_US
 _Pin = Callable[[memoryview], ContextManager[object]]
 _pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
 _log = logging.getLogger("hollowmere")
@@ -89,13 +102,52 @@ class _Record(NamedTuple):
     pace_kbps: int
 
 
+def _fence() -> None:
+    threading.Lock().acquire()
+
+
+class _Board:
+    """This end of an hm_board. Each step may be repeated, so an error from a signal's handler does no harm."""
+
+    def __init__(self, outputs: memoryview, welcome: _Record):
+        self.number, self.agent = welcome.number, welcome.instance
+        ours, theirs = outputs[:_QUEUE_BYTES], outputs[_QUEUE_BYTES:2 * _QUEUE_BYTES]
+        self.ours, self.our_members = ours.cast("I"), ours[_QUEUE_HEAD_BYTES:].cast("H")
+        self.theirs, self.their_members = theirs.cast("I"), theirs[_QUEUE_HEAD_BYTES:].cast("H")
+        self.rung_for, self.read = _WORD, 0
+
+    def tell_agent(self, member: int, connection: socket.socket) -> None:
+        queue = self.theirs
+        written = queue[0]
+        self.their_members[written % _QUEUE_LENGTH] = member
+        queue[0] = written = (written + 1) & _WORD
+        _fence()
+        awaited = queue[_AWAITED]
+        if awaited != written and awaited != self.rung_for:
+            connection.send(_BELL_RECORD, socket.MSG_NOSIGNAL)
+            self.rung_for = awaited
+
+    def ask_for_bell(self) -> None:
+        self.ours[_AWAITED] = self.ours[0]
+        _fence()
+
+    def add_news(self, due: collections.deque[int], members: int) -> None:
+        written = self.ours[0]
+        start, count = self.read % _QUEUE_LENGTH, (written - self.read) & _WORD
+        if count:
+            news = self.our_members[start:start + count].tolist()
+            news += self.our_members[:count - len(news)].tolist()
+            due.extend(news if (self.ours[0] - self.read) & _WORD < _QUEUE_LENGTH else range(members))
+            self.read = written
+
+
 class _Connection:
     """One stay with one agent. Its memory stays mapped for as long as any view of it lives.
 
     A signal's handler may raise between any two of Python's instructions. So a record passes the socket, and that is
     noted, within one call of a built-in function. Otherwise a turn could stay unanswered for ever."""
 
-    def __init__(self, path: str, attach: bytes, pin: _Pin):
+    def __init__(self, path: str, attach: bytes, pin: _Pin, group: Group | None, member: int):
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.poller = select.poll()
         self.poller.register(self.socket, select.POLLIN)
@@ -105,6 +157,10 @@ class _Connection:
         self.pin, self.pinned, self.pid = pin, contextlib.ExitStack(), os.getpid()
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
         self.unnoted: list[bytes] = []  # records that have left the socket, and may not be in `owed` yet
+        self.group, self.member = group, member
+        self.board: _Board | None = None  # None if the records come on the socket
+        self.shares_board = self.has_hung_up = self.is_in_batch = False
+        self.taken = 0  # from the ring
         try:
             # A socket's address holds only 108 bytes, so the file is named through a descriptor.
             file = os.open(path, os.O_PATH)
@@ -117,28 +173,67 @@ class _Connection:
             self.socket.close()
             raise
 
+    def has_record(self) -> bool:
+        return self.board is not None and self.ring[_SENT] != self.taken & _WORD
+
+    def wait(self, most_ms: float) -> bool:
+        """Whether receive() has something. Its group has looked at the socket of one that shares a board."""
+        if self.shares_board or (self.board and self.is_in_batch):
+            return self.has_record()
+        polled = self.poller.poll(most_ms)
+        self.has_hung_up = bool(polled and polled[0][1] & select.POLLHUP)
+        if polled and self.board and not self.has_hung_up:
+            self._take_bell(self.board)
+            return self.has_record()
+        return bool(polled)
+
+    def _take_bell(self, board: _Board) -> None:
+        """It stays in the socket until the ring is empty."""
+        if not self.has_record():
+            board.ask_for_bell()
+            if not self.has_record():
+                self.read_bell()
+
+    def read_bell(self) -> None:
+        try:
+            data = self.socket.recv(_AGENT_RECORD.size)
+        except BlockingIOError:
+            return
+        if data != _BELL_RECORD:
+            _checked_record_in(data)
+
     def receive(self) -> _Record | None:
         """A turn or a result, or None for the agent's welcome."""
+        if not self.memory:
+            return self._take_welcome()
+        if self.has_hung_up:
+            raise self.drop_backlog()
+        if self.board:
+            outputs = self.memory[1]
+            slot = _SLOTS_AT + outputs[_ORDER_AT + self.taken % _MOST_FRAMES] * _SLOT_BYTES
+            record = tuple.__new__(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
+            self.owed[record.number] = _GAVE_UP
+            self.taken = record.number
+            self.ring[_TAKEN] = record.number & _WORD
+            self.is_in_batch = record.frames_after > 0
+            if not self.shares_board:
+                self._take_bell(self.board)
+            return record
+        self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
+        record = _checked_record_in(self.unnoted[-1])
+        self.owed[record.number] = _GAVE_UP
+        self.unnoted.clear()
+        return record
+
+    def _take_welcome(self) -> None:
+        self.is_half_attached = True
         files = array.array("i")
-        if self.memory and any(events & select.POLLHUP for _, events in self.poller.poll(0)):
-            data = self._drop_backlog()
-        elif self.memory:
-            self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
-            data = self.unnoted[-1]
-        else:
-            self.is_half_attached = True
-            data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
-            files.frombytes(b"".join(numbers for _, _, numbers in rights))
+        data, rights, _, _ = self.socket.recvmsg(_AGENT_RECORD.size, socket.CMSG_LEN(2 * files.itemsize))
+        files.frombytes(b"".join(numbers for _, _, numbers in rights))
         try:
-            if len(data) < _SHORTEST_RECORD_BYTES:
-                raise ConnectionError("the agent has gone")
-            record = _record_in(data)
-            if record.kind == _REFUSED:
-                raise ConnectionError(_text(record.text))
-            if self.memory:
-                self.owed[record.number] = _GAVE_UP
-                self.unnoted.clear()
-                return record
+            welcome = _checked_record_in(data)
+            if len(files) < 2:
+                raise ConnectionError("too many open files")
             self.memory = [_map(files[0], mmap.PROT_READ), _map(files[1], mmap.PROT_READ | mmap.PROT_WRITE)]
             fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
             try:
@@ -146,17 +241,30 @@ class _Connection:
             except BaseException:
                 self.socket.shutdown(socket.SHUT_RDWR)  # so the name is free for a spare
                 raise
-            self.socket.send(_ready_record(), socket.MSG_NOSIGNAL)
+            ring = self._take_ring(welcome) if welcome.number and _TAKES_RINGS else b""
+            self.socket.send(_ready_record() + ring, socket.MSG_NOSIGNAL)
             self.is_half_attached = False
-            return None
         finally:
             for file in files:
                 os.close(file)
 
-    def _drop_backlog(self) -> bytes:
+    def _take_ring(self, welcome: _Record) -> bytes:
+        self.ring = self.memory[1][_RING_AT:_SLOTS_AT].cast("I")
+        self.words, self.numbers = self.memory[1].cast("I"), self.memory[1].cast("Q")
+        board = _Board(self.memory[1], welcome)
+        if self.group:
+            if not self.group._at_board:
+                self.group._board = board
+            if self.group._board and self.group._board.agent == board.agent:
+                self.group._at_board.add(self)
+                board, self.shares_board = self.group._board, True
+        self.board = board
+        return _RING_READY_DETAILS.pack(board.number, self.member, 0)
+
+    def drop_backlog(self) -> ConnectionError:
         """Gives only the refusal, if any. A spare or another host may have had later instances than those that wait."""
-        waiting = iter(functools.partial(self.socket.recv, _AGENT_RECORD.size), b"")
-        return next((data for data in waiting if _record_in(data).kind == _REFUSED), b"")
+        waiting = map(_record_in, iter(functools.partial(self.socket.recv, _AGENT_RECORD.size), b""))
+        return ConnectionError(next((_text(one.text) for one in waiting if one.kind == _REFUSED), "the agent has gone"))
 
     def answer_the_rest(self) -> None:
         for record in map(_record_in, self.unnoted):
@@ -164,10 +272,15 @@ class _Connection:
                 self.owed.setdefault(record.number, _GAVE_UP)
         self.unnoted.clear()
         for number, outcome in list(self.owed.items()):
+            if number > self.taken:
+                self.taken = number
             self.answer(number, outcome)
 
     def close(self) -> None:
+        if self.group:
+            self.group._forget(self)
         self.socket.close()
+        self.owed.clear()
         if self.pid == os.getpid():
             self.pinned.close()
         else:
@@ -177,26 +290,42 @@ class _Connection:
         return self.memory[0][offset:offset + length]
 
     def copy_at(self, offset: int, length: int) -> bytes:
-        return bytes(self.input_at(offset, length)) if length else b""
-
-    def origins_of(self, record: _Record) -> Iterator[tuple[Any, ...]]:
-        size = record.origin_count * _ORIGIN_RECORD.size
-        return _ORIGIN_RECORD.iter_unpack(self.input_at(record.origins_offset, size))
+        return self.memory[0][offset:offset + length].tobytes() if length else b""
 
     def answer(self, number: int, outcome: int, length: int = 0, kept: int | None = None,
                taken_us: int | None = None) -> None:
-        record = _ANSWER_RECORD.pack(_DONE, outcome, number, length)  # a bad length leaves the turn open
-        if kept is not None or taken_us is not None:
-            record += _ANSWER_DETAILS.pack(kept is not None, taken_us is not None, kept or 0, taken_us or 0)
+        # A bad length raises before anything is sent, and so leaves the turn open.
+        details = _ANSWER_REST.pack(length, kept is not None, taken_us is not None, kept or 0, taken_us or 0)
         if number not in self.owed:
             return
-        sending = map(self.socket.send, [record], [socket.MSG_NOSIGNAL])
         try:
+            if self.board:
+                outputs = self.memory[1]
+                slot = _SLOTS_AT + outputs[_ORDER_AT + (number - 1) % _MOST_FRAMES] * _SLOT_BYTES
+                if self.numbers[slot // 8 + 1] != number:
+                    outputs[slot + 16:slot + 48] = details
+                    self.words[slot // 4 + 1] = outcome
+                    self.numbers[slot // 8 + 1] = number
+                self.board.tell_agent(self.member, self.socket)
+                del self.owed[number]
+                return
+            record = _ANSWER_HEAD.pack(_DONE, outcome, number)
+            record += details[:8] if kept is None and taken_us is None else details
+            sending = map(self.socket.send, [record], [socket.MSG_NOSIGNAL])
             next(map(self.owed.pop, itertools.compress([number], sending)))
         except OSError as error:  # if the agent has gone, the next read finds out
             if _is_from_signal_handler(error):
                 raise
             del self.owed[number]
+
+
+def _checked_record_in(data: bytes) -> _Record:
+    if len(data) < _SHORTEST_RECORD_BYTES:
+        raise ConnectionError("the agent has gone")
+    record = _record_in(data)
+    if record.kind == _REFUSED:
+        raise ConnectionError(_text(record.text))
+    return record
 
 
 def _record_in(data: bytes) -> _Record:
@@ -248,6 +377,11 @@ def _text(field: bytes) -> str:
     return field.partition(b"\0")[0].decode()
 
 
+@functools.lru_cache(maxsize=256)
+def _makers_in(origins: bytes) -> tuple[tuple[str, str], ...]:
+    return tuple((_text(program), _text(node)) for *_, program, node in _ORIGIN_RECORD.iter_unpack(origins))
+
+
 def _cause(number: int) -> str | None:
     return _CAUSES[number] if number < len(_CAUSES) else "unknown"
 
@@ -259,10 +393,12 @@ class _Instance:
     period_us: int
     taken_us: int | None  # when the oldest picture behind it was taken, if a source has said so
 
-    def __init__(self, record: _Record):
-        self.chain, self.instance = _text(record.text), record.instance
+    def __init__(self, connection: _Connection, record: _Record):
+        self.chain, self.instance = record.text.partition(b"\0")[0].decode(), record.instance
         self.release_us, self.period_us = record.release_us, record.period_us
         self.taken_us = record.taken_us or None
+        self._origins = connection.copy_at(record.origins_offset, record.origin_count * _ORIGIN_RECORD.size)
+        self._connection, self._record = connection, record
 
 
 class Turn(_Instance):
@@ -270,8 +406,6 @@ class Turn(_Instance):
     stage: int  # 0 is the source and 1 the first stage
     finish_by_us: int
     input: memoryview  # read-only; of several inputs, the first that came
-    inputs: dict[str, memoryview]  # those that came, by their names in the stage's `from`
-    missing: dict[str, str | None]  # the others, each with its cause
     output: memoryview  # as long as the spec allows
     pace_kbps: int  # for a hosted camera: the rate on the wire at which it must send this frame; otherwise 0
     state: bytes  # for a stage with `state_bytes`: what the last turn that counts has kept
@@ -279,22 +413,29 @@ class Turn(_Instance):
     state_reset: bool  # the state begins anew with this turn, and is empty
 
     def __init__(self, connection: _Connection, record: _Record):
-        super().__init__(record)
+        _Instance.__init__(self, connection, record)
+        inputs, outputs = connection.memory
         self.stage, self.finish_by_us = record.stage, record.finish_by_us
-        self.input = connection.input_at(record.input_offset, record.input_length)
-        self.inputs, self.missing = {}, {}
-        for offset, length, cause, _, name, _ in connection.origins_of(record):
-            if cause:
-                self.missing[_text(name)] = _cause(cause)
-            else:
-                self.inputs[_text(name)] = connection.input_at(offset, length)
-        self.output = connection.memory[1][record.output_offset:][:record.output_capacity]
+        self.input = inputs[record.input_offset:record.input_offset + record.input_length]
+        self.output = outputs[record.output_offset:record.output_offset + record.output_capacity]
         self.pace_kbps, self.missed = record.pace_kbps, record.missed
-        self.state = connection.copy_at(record.state_offset, record.state_length)
+        self.state = connection.copy_at(record.state_offset, record.state_length) if record.state_length else b""
         self.state_reset = record.keep_capacity > 0 and record.state_since == record.instance
-        self._params = connection.copy_at(record.params_offset, record.params_length) or b"{}"
-        self._connection, self._number, self._record = connection, record.number, record
+        self._params = connection.copy_at(record.params_offset, record.params_length) if record.params_length else b"{}"
+        self._number = record.number
         self._kept: int | None = None  # the length of the next state
+
+    @functools.cached_property
+    def inputs(self) -> dict[str, memoryview]:
+        """Those that came, by their names in the stage's `from`."""
+        return {_text(name): self._connection.input_at(offset, length)
+                for offset, length, cause, _, name, _ in _ORIGIN_RECORD.iter_unpack(self._origins) if not cause}
+
+    @functools.cached_property
+    def missing(self) -> dict[str, str | None]:
+        """The others, each with its cause."""
+        return {_text(name): _cause(cause) for _, _, cause, _, name, _ in _ORIGIN_RECORD.iter_unpack(self._origins)
+                if cause}
 
     @functools.cached_property
     def params(self) -> Any:
@@ -353,13 +494,10 @@ class Result(_Instance):
     hop: str | None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
     skipped: int  # results just before this one that were left out because the sink was too slow for them
-    made_by: list[tuple[str, str]]  # the program and the node of each stage that it has passed
-    program: str | None  # the last of those, which made the payload or is at fault
-    node: str | None
     state_reset: bool  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
-        super().__init__(record)
+        _Instance.__init__(self, connection, record)
         self.deadline_us, self.skipped, self.cause = record.finish_by_us, record.skipped, _cause(record.cause)
         self.hop = None
         if record.hop_length:
@@ -370,18 +508,31 @@ class Result(_Instance):
                 connection.memory[1][record.output_offset] = 1
         self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
         self.stage = record.stage if record.stage >= 0 else None
-        self.made_by = [(_text(program), _text(node)) for *_, program, node in connection.origins_of(record)]
-        self.program, self.node = self.made_by[-1] if self.made_by else (None, None)
         self.taken_us = None if self.cause else self.taken_us
-        self.state_reset, self._state_since = False, record.state_since
-        output = connection.memory[1][record.output_offset:][:min(record.output_capacity, _RESULT_OUTPUT_BYTES)]
-        self._lease_us = output[_LEASE_OFFSET:].cast("q") if len(output) >= _RESULT_OUTPUT_BYTES else None
+        self.state_reset = False
+
+    @property
+    def made_by(self) -> list[tuple[str, str]]:
+        """The program and the node of each stage that it has passed."""
+        return list(_makers_in(self._origins))
+
+    @property
+    def program(self) -> str | None:
+        """The last of those, which made the payload or is at fault."""
+        return self.made_by[-1][0] if self._origins else None
+
+    @property
+    def node(self) -> str | None:
+        return self.made_by[-1][1] if self._origins else None
 
     def may_act(self) -> bool:
         """Whether no other host of the device can have given out a later result by now.
 
         A sink gets no result of which that is untrue, so ask only if much time can pass before you act on it."""
-        return self._lease_us is None or now_us() <= self._lease_us[0]
+        if self._record.output_capacity < _RESULT_OUTPUT_BYTES:
+            return True
+        at = self._record.output_offset
+        return now_us() <= self._connection.memory[1][at + _LEASE_OFFSET:at + _RESULT_OUTPUT_BYTES].cast("q")[0]
 
 
 def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result:
@@ -391,7 +542,7 @@ def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result
         # The agent may hold more results than the socket does, or may have dropped the newest for lack of room.
         expects_more = result.cause == "late" and result.deadline_us < began_us
         wait_ms = min(result.period_us / 1000 + _REST_OF_BATCH_MS, (end - time.monotonic()) * 1000)
-        if not connection.poller.poll(max(0, wait_ms) if expects_more else 0):
+        if not connection.wait(max(0, wait_ms) if expects_more else 0):
             break
         for number in list(connection.owed):
             connection.answer(number, _TOOK_LATE)
@@ -418,7 +569,9 @@ class Program(Generic[_Item]):
         self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, _DETAILS, node.encode(), name.encode())
         self._connection: _Connection | None = None
         self._pin = pin
+        self._group: Group | None = None
         self._retry_at = 0.0
+        self._is_too_slow = False
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
         self._last_reset = self._told_reset = 0  # the instances of those that a sink has got, and has been told of
@@ -444,64 +597,65 @@ class Program(Generic[_Item]):
         return self._take(timeout, whole_batch=True)
 
     def _take(self, timeout: float | None, whole_batch: bool) -> list[_Item]:
+        if self._group:
+            raise ValueError("it is in a group, so ask that")
         end = time.monotonic() + (1e6 if timeout is None else timeout)
-        if self._connection and self._connection.is_half_attached:
-            self.close()  # an error has come between the welcome and `ready`, so it attaches anew
-        if self._connection:
-            self._connection.answer_the_rest()
-        is_too_slow = self._is_too_slow()
+        self._come_back()
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
-                    self._connection = _Connection(self.path, self._attach, self._pin)
+                    self._connection = _Connection(self.path, self._attach, self._pin, None, 0)
                 if not self._connection:
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
-                elif self._connection.poller.poll(max(0, end - time.monotonic()) * 1000):
-                    items = self._receive(self._connection, whole_batch)
-                    self.problem = None
+                elif self._connection.wait(max(0, end - time.monotonic()) * 1000):
+                    items = self._receive(self._connection, whole_batch, end)
+                    if items is None:
+                        continue
                     if items:
-                        if isinstance(items[0], Result):
-                            if is_too_slow:
-                                items[0] = _skip_overdue(self._connection, items[0], end)
-                            if not items[0].may_act():
-                                for number in list(self._connection.owed):
-                                    self._connection.answer(number, _TOOK_LATE)
-                                continue
-                            self._back_by_us = now_us() + items[0].period_us
-                            self._tell_of_reset(items[0])
                         return items
             except OSError as error:
-                if _is_from_signal_handler(error):
-                    raise
-                self._give_up(error.strerror or str(error))
+                self._give_up(error)
             if timeout is None:
                 end = time.monotonic() + 1e6
             elif time.monotonic() >= end:
                 return []
 
-    def _tell_of_reset(self, result: Result) -> None:
-        """A sink may not get the first result of a new state, so it is told with the first payload that it does get."""
-        self._last_reset = result._state_since or self._last_reset
-        if not result.cause:
-            result.state_reset, self._told_reset = self._last_reset != self._told_reset, self._last_reset
+    def _come_back(self) -> None:
+        """Fails what is still open, and notes whether a sink has taken longer than a period again.
 
-    def _is_too_slow(self) -> bool:
-        """Whether a sink has taken longer than a period again. After a single pause it catches up by itself."""
+        After a single pause it catches up by itself."""
+        connection = self._connection
+        if connection and connection.is_half_attached:
+            self.close()  # an error has come between the welcome and `ready`, so it attaches anew
+        elif connection and (connection.owed or connection.unnoted):
+            connection.answer_the_rest()
         back_by_us, self._back_by_us = self._back_by_us, None
         if back_by_us is None:
-            return False
+            return
         self._results_since_slow += 1
-        if now_us() <= back_by_us:
-            return False
-        results, self._results_since_slow = self._results_since_slow, 0
-        return results <= _SLOW_AGAIN_WITHIN
+        if now_us() > back_by_us:
+            self._is_too_slow, self._results_since_slow = self._results_since_slow <= _SLOW_AGAIN_WITHIN, 0
 
-    def _receive(self, connection: _Connection, whole_batch: bool) -> list[_Item]:
+    def _receive(self, connection: _Connection, whole_batch: bool, end: float) -> list[_Item] | None:
+        """Empty after the welcome, and None after a result that another host may have overtaken."""
         items = []
         while record := connection.receive():
             items.append(self._item(connection, record))
-            if not (whole_batch and record.frames_after and connection.poller.poll(_REST_OF_BATCH_MS)):
+            if not (whole_batch and record.frames_after and connection.wait(_REST_OF_BATCH_MS)):
                 break
+        self.problem = None
+        if not items or not isinstance(items[0], Result):
+            return items
+        result = items[0] = _skip_overdue(connection, items[0], end) if self._is_too_slow else items[0]
+        if not result.may_act():
+            for number in list(connection.owed):
+                connection.answer(number, _TOOK_LATE)
+            return None
+        self._is_too_slow, self._back_by_us = False, now_us() + result.period_us
+        # A sink may not get the first result of a new state, so it is told with the first payload that it does get.
+        self._last_reset = result._record.state_since or self._last_reset
+        if not result.cause:
+            result.state_reset, self._told_reset = self._last_reset != self._told_reset, self._last_reset
         return items
 
     def close(self) -> None:
@@ -510,7 +664,10 @@ class Program(Generic[_Item]):
         if connection:
             connection.close()
 
-    def _give_up(self, problem: str) -> None:
+    def _give_up(self, error: OSError) -> None:
+        if _is_from_signal_handler(error):
+            raise error
+        problem = error.strerror or str(error)
         if problem != self.problem:
             _log.warning("waiting for %s: %s", self.path, problem)
         self.problem = problem
@@ -518,13 +675,151 @@ class Program(Generic[_Item]):
         self.close()
 
 
+class Group:
+    """Any sources, stages and sinks that one thread serves. It is woken once for all that is due.
+
+        for program, result in hollowmere.Group(hollowmere.sink(plc, chain) for plc, chain in loops):
+
+    A result is ended when the next item is asked for. A turn may stay open while other members are served."""
+
+    def __init__(self, programs: Iterable[Program[Any]] = ()):
+        self._members: list[Program[Any]] = []
+        self._due: collections.deque[int] = collections.deque()
+        self._served: Program[Any] | None = None
+        self._epoll = select.epoll()
+        self._by_socket: dict[int, _Connection] = {}
+        self._board: _Board | None = None  # for the members at one agent; any others ring their own bells
+        self._at_board: set[_Connection] = set()
+        self._look_at_us = self._attach_at_us = self._next_to_attach = 0
+        _groups.add(self)
+        for program in programs:
+            self.add(program)
+
+    def add(self, program: Program[Any]) -> None:
+        """From now on it gets its turns only through the group."""
+        if program._group or len(self._members) == _MOST_MEMBERS:
+            raise ValueError("it is in a group already" if program._group else "the group is full")
+        program.close()
+        program._group = self
+        self._members.append(program)
+        self._attach_at_us = 0
+
+    def close(self) -> None:
+        """All members leave their agents. A later next() attaches them again."""
+        for program in self._members:
+            program.close()
+
+    def __iter__(self) -> Iterator[tuple[Program[Any], Any]]:
+        while True:
+            if found := self._take(None, False):
+                yield found[0], found[1][0]
+
+    def next(self, timeout: float | None = None) -> tuple[Program[Any], Any] | None:
+        """A member with its next turn or result, or None after `timeout` seconds."""
+        found = self._take(timeout, False)
+        return (found[0], found[1][0]) if found else None
+
+    def next_batch(self, timeout: float | None = None) -> tuple[Program[Any], list[Any]] | None:
+        return self._take(timeout, True)
+
+    def _take(self, timeout: float | None, whole_batch: bool) -> tuple[Program[Any], list[Any]] | None:
+        if self._served:
+            self._served._come_back()
+            self._served = None
+        due, at_us, has_waited = self._due, now_us(), False
+        end_us = at_us + (10**15 if timeout is None else int(timeout * 1e6))
+        while True:
+            if at_us >= self._attach_at_us:
+                self._attach_members(at_us)
+            if at_us >= self._look_at_us:
+                self._look(0)
+            if not due and self._board:
+                self._board.add_news(due, len(self._members))
+                if not due:
+                    self._board.ask_for_bell()
+                    self._board.add_news(due, len(self._members))
+            if due:
+                # It stays first until its ring is empty, whatever is raised meanwhile.
+                program = self._members[due[0]]
+                connection = program._connection
+                try:
+                    if connection and connection.wait(0):
+                        self._served = program
+                        program._come_back()
+                        items = program._receive(connection, whole_batch, 0) if program._connection else None
+                        if not connection.has_record():
+                            due.popleft()
+                        if items:
+                            self._served = program if items[0].__class__ is Result else None
+                            return program, items
+                    else:
+                        due.popleft()
+                except OSError as error:
+                    program._give_up(error)
+            elif has_waited and at_us >= end_us:
+                return None
+            else:
+                has_waited = True
+                self._look(max(0, min(end_us, self._attach_at_us) - at_us) / 1e6)
+            at_us = now_us()
+
+    def _attach_members(self, at_us: int) -> None:
+        """A few at a time, so that the others' turns do not wait for it."""
+        left = 4 if len(self._by_socket) < len(self._members) else 0
+        for _ in range(len(self._members) if left else 0):
+            member = self._next_to_attach = (self._next_to_attach + 1) % len(self._members)
+            program = self._members[member]
+            if program._connection and program._connection.socket.fileno() not in self._by_socket:
+                program.close()  # an error has come while it connected
+            if program._connection or at_us < program._retry_at * 1e6:
+                continue
+            try:
+                connection = program._connection = _Connection(program.path, program._attach, program._pin, self, member)
+                self._epoll.register(connection.socket, select.EPOLLIN)
+                self._by_socket[connection.socket.fileno()] = connection
+            except OSError as error:
+                program._give_up(error)
+            left -= 1
+            if not left:
+                self._attach_at_us = at_us + 2000
+                return
+        self._attach_at_us = at_us + int(_RETRY_S * 1e6)
+
+    def _look(self, most_s: float) -> None:
+        began_us = now_us()
+        for file, events in self._epoll.poll(most_s, len(self._members) + 1):
+            connection = self._by_socket.get(file)
+            try:
+                if connection and events & select.EPOLLHUP:
+                    raise connection.drop_backlog()
+                if connection and connection.shares_board:
+                    connection.read_bell()
+                elif connection:
+                    self._due.append(connection.member)
+            except OSError as error:
+                assert connection
+                self._members[connection.member]._give_up(error)
+        self._look_at_us = began_us + _LOOK_EVERY_US
+
+    def _forget(self, connection: _Connection) -> None:
+        self._by_socket.pop(connection.socket.fileno(), None)
+        self._at_board.discard(connection)
+        if not self._at_board:
+            self._board = None
+        with contextlib.suppress(FileNotFoundError):
+            self._epoll.unregister(connection.socket)
+
+
 def _leave_to_parent() -> None:
     """A forked child neither answers for its parent nor keeps its name taken. It may attach for itself."""
+    for group in _groups:
+        group._epoll = select.epoll()
     for program in _programs:
         program.close()
 
 
 _programs: weakref.WeakSet[Program[Any]] = weakref.WeakSet()
+_groups: weakref.WeakSet[Group] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_leave_to_parent)
 
 

@@ -3,10 +3,9 @@
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <sched.h>
-#include <sys/epoll.h>
 #include "hollowmere.h"
 
-enum { LATE_HERE = HM_NOTHING + 1, BY_SOURCE, CORRUPT, VERDICTS, MOST_NOTES = 1 << 23 };
+enum { LATE_HERE = HM_NOTHING + 1, BY_SOURCE, CORRUPT, VERDICTS, MOST_NOTES = 1 << 26 };
 static const char* const own_names[] = {"late_at_sink", "source_overran", "corrupt"};
 static const uint64_t STEP = 0x9e3779b97f4a7c15;
 struct answer {
@@ -44,9 +43,7 @@ static int is_intact(const uint64_t* words, size_t bytes, uint64_t next) {
   for (size_t i = 0; i < bytes / 8; ++i, next += STEP) wrong |= words[i] ^ next;
   return !wrong && memcmp(words + bytes / 8, &next, bytes % 8) == 0;
 }
-static void play(struct player* self) {
-  struct hm_turn turn;
-  if (!hm_next(&self->program, &turn, 0)) return;
+static void play(struct player* self, const struct hm_turn turn) {
   struct answer answer = {0};
   if (role == HM_SOURCE) {
     fill(turn.output, self->bytes, seed_of(&turn));
@@ -75,20 +72,12 @@ static void play(struct player* self) {
 static void hasten(int priority) { pthread_setschedparam(pthread_self(), SCHED_FIFO, &(struct sched_param){priority}); }
 static void* serve(void* first) {
   if (role != HM_SOURCE) hasten(10); /* in a plant, each would have a core of its own */
-  const int epoll = epoll_create1(0);
-  for (int64_t look_us = 0;;) {
-    if (hm_now_us() >= look_us) {
-      for (long i = (long)first; i < count; i += threads) {
-        if (players[i].program.socket >= 0) continue;
-        play(&players[i]);
-        epoll_ctl(epoll, EPOLL_CTL_ADD, players[i].program.socket,
-                  &(struct epoll_event){EPOLLIN, {.ptr = &players[i]}});
-        usleep(1500); /* an agent takes one connection in a millisecond */
-      }
-      look_us = hm_now_us() + 50000;
-    }
-    struct epoll_event events[64];
-    for (int i = 0, ready = epoll_wait(epoll, events, 64, 50); i < ready; ++i) play(events[i].data.ptr);
+  struct hm_group group = {0};
+  struct hm_turn turn;
+  for (long i = (long)first; i < count; i += threads) hm_group_add(&group, &players[i].program);
+  for (;;) {
+    struct hm_program* program = hm_group_next(&group, &turn, -1);
+    if (program) play((struct player*)program, turn);
   }
 }
 /* Notes how late a core wakes a thread that goes before all of the product's. */

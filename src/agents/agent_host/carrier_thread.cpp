@@ -110,6 +110,7 @@ class Runner final : private carrier::Host, private carrier::Network {
       carrier_.on_programs(std::exchange(unanswered_, {}), now);
       for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) at = monotonic_now();
       carrier_.flush();
+      if (programs_ != nullptr) programs_->flush();
       exchange_mail();
       // One at a time, so that a large table holds up no frame.
       if (!orders_.empty()) obey_next();

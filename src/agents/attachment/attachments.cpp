@@ -13,6 +13,7 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <random>
 
 #include "attachment/exit_watch.h"
 #include "attachment/listener.h"
@@ -118,6 +119,7 @@ class Attachments::State {
 
   // Answers are read first, so that an agent which woke late does not blame a program that was on time.
   void poll(HostTime now) {
+    flush();
     if (now >= accept_again_) {
       CHECK(watch(EPOLL_CTL_MOD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
       accept_again_ = kNoTime;
@@ -134,6 +136,7 @@ class Attachments::State {
       // A forked child may keep the socket open. This way the last answers are still read, and then its end.
       (event.data.u64 & kExit) != 0 ? void(shutdown(socket, SHUT_RD)) : read(socket, now);
     }
+    for (const std::shared_ptr<Board>& board : std::exchange(unheard_, {})) read_board(*board, now);
     if (knocks) accept(now);
     std::vector<Entries::iterator> due;
     for (auto one = by_expiry_.begin(); one != by_expiry_.end() && one->first.first <= now; ++one)
@@ -144,8 +147,14 @@ class Attachments::State {
     }
   }
 
+  void flush() {
+    for (const std::shared_ptr<Board>& board : unrung_) board->ring();
+    unrung_.clear();
+  }
+
   [[nodiscard]] HostTime next_poll() const {
-    const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty();
+    const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty() ||
+                          !unrung_.empty() || !unheard_.empty();
     return has_news ? kLongAgo
                     : std::min(by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_);
   }
@@ -195,7 +204,11 @@ class Attachments::State {
   struct Connection {
     Descriptor socket;
     std::optional<Entries::iterator> entry;
-    ExitWatch process;
+    Process* process = nullptr;  // with `entry`
+    ExitWatch exit;
+    std::uint64_t board_number = 0;  // of the one that it uses, or has been offered
+    std::shared_ptr<Board> board;    // once it is ready, if it takes a ring
+    std::uint16_t member = 0;
     HostTime welcomed{};
     bool ignores_leases = false;
   };
@@ -221,8 +234,7 @@ class Attachments::State {
   void send_copied() {
     for (const int socket : copier_.take_settled()) {
       const auto connection = connections_.find(socket);
-      if (connection != connections_.end() && connection->second.entry)
-        (*connection->second.entry)->second.crew->on_copied(socket);
+      if (connection != connections_.end() && connection->second.entry) connection->second.process->send_held();
     }
   }
 
@@ -239,32 +251,58 @@ class Attachments::State {
 
   // No more than the answers to one batch, so that no process can keep the others waiting.
   void read(int socket, HostTime now) {
-    const auto& entry = connections_.at(socket).entry;
-    std::size_t left = entry ? (*entry)->second.crew->loans_of(socket) : 0;
+    const Connection& connection = connections_.at(socket);
+    std::size_t left = connection.entry && !connection.board ? connection.process->loans().size() : 0;
     while (read_one(socket, now) && left > 1) --left;
+  }
+
+  void read_ring(Connection& connection, HostTime now) {
+    const int socket = connection.socket.get();
+    Crew& crew = *(*connection.entry)->second.crew;
+    for (std::size_t left = connection.process->loans().size(); left > 0; --left) {
+      const std::optional<Answer> answer = connection.process->next_answer();
+      if (!answer) break;
+      crew.on_answer(socket, crew.by_own_clock(socket, *answer), now);
+    }
+    settle(*connection.entry);
+  }
+
+  // A board that has been written over is of no use to any of its members.
+  void read_board(Board& board, HostTime now) {
+    answering_.clear();
+    const bool is_sound = board.take(answering_);
+    for (const int socket : answering_)
+      is_sound ? read_ring(connections_.at(socket), now)
+               : refuse(socket, "it has rung for answers that it does not owe", now);
+  }
+
+  void refuse(int socket, std::string_view why, HostTime now) {
+    if (const auto& entry = connections_.at(socket).entry; entry && now >= quiet_until_) {
+      quiet_until_ = now + kBetweenWarnings;
+      const Program& program = (*entry)->first;
+      log(Level::warning, "program_dropped", {{"node", program.node}, {"name", program.name}, {"cause", why}});
+    }
+    drop(socket, why);
   }
 
   // Returns whether there was a record, and the connection lives on.
   bool read_one(int socket, HostTime now) {
     std::array<char, kLongestRequest + 1> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
     const ssize_t size = recv(socket, bytes.data(), bytes.size(), MSG_DONTWAIT);
+    const int failure = size < 0 ? errno : 0;
+    Connection& connection = connections_.at(socket);
     // The kernel reports a reset if the other end was closed with records that it had not read.
-    if (const auto& entry = connections_.at(socket).entry; entry && size < 0 && errno == ECONNRESET)
-      (*entry)->second.crew->note_unread_at_exit(socket);
-    if (size == 0 || (size < 0 && errno != EAGAIN)) drop(socket, {});
+    if (connection.entry && failure == ECONNRESET) connection.process->left_some_unread = true;
+    if (size <= 0 && failure != EAGAIN) {
+      if (connection.board) read_ring(connection, now);
+      drop(socket, {});
+    }
     if (size <= 0) return false;
     try {
-      obey(connections_.at(socket), read_request({bytes.data(), static_cast<std::size_t>(size)}), now);
+      obey(connection, read_request({bytes.data(), static_cast<std::size_t>(size)}), now);
       return true;
     } catch (const InputError& error) {
-      const auto& entry = connections_.at(socket).entry;
-      if (entry && now >= quiet_until_) {
-        quiet_until_ = now + kBetweenWarnings;
-        const Program& program = (*entry)->first;
-        log(Level::warning, "program_dropped",
-            {{"node", program.node}, {"name", program.name}, {"cause", error.what()}});
-      }
-      drop(socket, error.what());
+      refuse(socket, error.what(), now);
       return false;
     }
   }
@@ -275,16 +313,39 @@ class Attachments::State {
     if ((greeting != nullptr) == connection.entry.has_value()) throw InputError("`attach` comes first, and only once");
     if (greeting != nullptr) return attach(connection, *greeting, now);
     Crew& crew = *(*connection.entry)->second.crew;
+    if (std::holds_alternative<Bell>(request)) {
+      if (!connection.board) throw InputError("it rang, but has no ring");
+      return read_board(*std::shared_ptr(connection.board), now);
+    }
     if (const auto* ready = std::get_if<Ready>(&request)) {
       connection.ignores_leases = (*connection.entry)->first.role == Role::sink && ignores_leases(socket, *ready);
       if (could_follow_its_successor(connection)) throw InputError(kNeedsLeases);
-      crew.on_ready(socket, clock_lead_of(socket, *ready), now);
+      crew.on_ready(socket, clock_lead_of(socket, *ready), seat(connection, *ready), now);
       if (const auto room = rooms_.find((*connection.entry)->first); room != rooms_.end())
         crew.fetch_pages(room->second);
     } else {
       crew.on_answer(socket, crew.by_own_clock(socket, std::get<Answer>(request)), now);
     }
     settle(*connection.entry);
+  }
+
+  std::optional<Ring::Seat> seat(Connection& connection, const Ready& ready) {
+    if (connection.process->has_mapped()) throw InputError("it said twice that it is ready");
+    const auto found = boards_.find(ready.board);
+    if (ready.board != 0 && found == boards_.end()) throw InputError("the rest of its group has left");
+    const std::shared_ptr<Board> board = ready.board != 0 ? found->second : nullptr;
+    if (board) board->join(ready.member, connection.socket.get(), (*connection.entry)->second.crew->user());
+    std::tie(connection.board, connection.member) = std::pair(board, ready.member);
+    forget_if_unused(connection.board_number);
+    if (!board) return std::nullopt;
+    connection.board_number = ready.board;
+    // A lane stands still until its process wakes.
+    return Ring::Seat{board, ready.member, (*connection.entry)->first.role == Role::stage ? nullptr : &unrung_};
+  }
+
+  void forget_if_unused(std::uint64_t board) {
+    if (const auto found = boards_.find(board); found != boards_.end() && found->second->size() == 0)
+      boards_.erase(found);
   }
 
   void attach(Connection& connection, const Attach& greeting, HostTime now) {
@@ -302,7 +363,7 @@ class Attachments::State {
     const auto [entry, is_new] = entries.try_emplace(program);
     if (is_new) entry->second = {.crew = new_crew(program, peer.uid, events, skipped), .number = ++entries_made_};
     try {
-      entry->second.crew->join(socket, greeting, copier_);
+      entry->second.crew->join(socket, greeting, {++boards_made_, identity_}, copier_);
     } catch (const InputError&) {
       entry->second.crew->leave(socket);
       settle(entry);
@@ -310,11 +371,13 @@ class Attachments::State {
     }
     publish_waiting_room(entry);
     connection.entry = entry;
+    connection.process = &entry->second.crew->process(socket);
+    if (auto board = connection.process->new_board(peer.uid)) boards_[connection.board_number = boards_made_] = board;
     connection.welcomed = now;
     std::erase(strangers_, socket);
-    connection.process = ExitWatch(peer.pid);
+    connection.exit = ExitWatch(peer.pid);
     epoll_event exit{.events = EPOLLIN | EPOLLONESHOT, .data = {.u64 = kExit | socket}};
-    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, connection.process.descriptor(), &exit);
+    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, connection.exit.descriptor(), &exit);
     if (now >= quiet_until_ && may_be_throttled(peer.pid)) {
       quiet_until_ = now + kBetweenWarnings;
       log(Level::warning, "real_time_is_throttled",
@@ -337,10 +400,15 @@ class Attachments::State {
   void drop(int socket, std::string_view why) {
     if (!why.empty()) send_record(socket, record_of(HM_REFUSED, why));
     CHECK(watch(EPOLL_CTL_DEL, socket, 0));
-    if (const auto entry = connections_.at(socket).entry) {
-      Crew& crew = *(*entry)->second.crew;
-      if (crew.loans_of(socket) > 0 && connections_.at(socket).process.was_killed()) crew.note_kill(socket);
-      crew.leave(socket);
+    const Connection& connection = connections_.at(socket);
+    if (connection.board) connection.board->leave(connection.member, socket);
+    // A bell for the others may be in its socket.
+    if (connection.board && connection.board->size() > 0 && !std::ranges::count(unheard_, connection.board))
+      unheard_.push_back(connection.board);
+    forget_if_unused(connection.board_number);
+    if (const auto entry = connection.entry) {
+      connection.process->was_killed = !connection.process->loans().empty() && connection.exit.was_killed();
+      (*entry)->second.crew->leave(socket);
       publish_waiting_room(*entry);
       settle(*entry);
     }
@@ -356,6 +424,12 @@ class Attachments::State {
   SharedDevices shared_;
   absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
+  const std::int64_t identity_ = std::int64_t{std::random_device()()} << 31 ^ monotonic_now();
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<Board>> boards_;  // that are in use or on offer, by number
+  std::uint64_t boards_made_ = 0;
+  Unrung unrung_;
+  std::vector<std::shared_ptr<Board>> unheard_;  // whose bell may have been lost
+  std::vector<int> answering_;
   std::vector<epoll_event> readable_;
   absl::btree_map<std::pair<HostTime, std::uint64_t>, Entries::iterator> by_expiry_;
   std::uint64_t entries_made_ = 0;
@@ -377,6 +451,8 @@ Events Attachments::poll(HostTime now) {
   state_->poll(now);
   return std::exchange(state_->events, {});
 }
+
+void Attachments::flush() { state_->flush(); }
 
 void Attachments::excuse(Duration stall) {
   for (auto& [program, entry] : state_->entries) entry.crew->excuse(stall);

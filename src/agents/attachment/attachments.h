@@ -175,6 +175,8 @@ class Attachments {
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] HostTime next_poll() const;
   Events poll(HostTime now);
+  // A thread that serves several programs is woken for its sources and sinks only by this, or else by the next poll().
+  void flush();
   // The agent has stood still for so long, and its programs may have too. That time makes none of them hang.
   void excuse(Duration stall);
 

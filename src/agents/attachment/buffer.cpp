@@ -43,9 +43,9 @@ Buffer Buffer::copy_of(std::string_view bytes) {
   return copy;
 }
 
-Buffer Buffer::first(std::size_t size) const {
-  CHECK(size <= size_);
-  return {data_, size};
+Buffer Buffer::part(std::size_t offset, std::size_t size) const {
+  CHECK(offset + size <= size_);
+  return {{data_, data() + offset}, size};
 }
 
 void Buffer::fill(std::size_t offset, std::span<const std::byte> bytes) const {

@@ -27,7 +27,8 @@ class Buffer {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::span<std::byte> bytes() const { return {data(), size_}; }
   [[nodiscard]] std::string_view text() const { return {reinterpret_cast<const char*>(data()), size_}; }
-  [[nodiscard]] Buffer first(std::size_t size) const;
+  [[nodiscard]] Buffer first(std::size_t size) const { return part(0, size); }
+  [[nodiscard]] Buffer part(std::size_t offset, std::size_t size) const;
   // Copies the bytes to that place in it. Several threads may fill different parts.
   void fill(std::size_t offset, std::span<const std::byte> bytes) const;
 

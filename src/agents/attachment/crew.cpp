@@ -6,17 +6,17 @@
 
 namespace hollowmere::attachment {
 
-void Crew::join(int socket, const Attach& greeting, Copier& copier) {
+void Crew::join(int socket, const Attach& greeting, Process::Offer offer, Copier& copier) {
   if (!inputs_) {
     inputs_ = Arena::make(greeting.reach);
     if (!inputs_) throw InputError("the agent has no memory or open files left");
     if (!inputs_->seal()) throw InputError("the agent cannot seal memory, which takes Linux 5.1 or later");
   }
-  processes_.try_emplace(socket, socket, greeting, inputs_, copier);
+  processes_.try_emplace(socket, socket, greeting, offer, inputs_, copier);
 }
 
-void Crew::on_ready(int socket, Duration clock_lead, HostTime now) {
-  processes_.at(socket).on_ready();
+void Crew::on_ready(int socket, Duration clock_lead, std::optional<Ring::Seat> seat, HostTime now) {
+  processes_.at(socket).on_ready(std::move(seat));
   processes_.at(socket).clock_lead = clock_lead;
   hand_out(now);
 }

@@ -18,20 +18,18 @@ class Crew {
   Crew(uid_t user, Events& events) : events_(events), user_(user) {}
   virtual ~Crew() = default;
 
-  void join(int socket, const Attach& greeting, Copier& copier);
+  void join(int socket, const Attach& greeting, Process::Offer offer, Copier& copier);
   // `clock_lead` is how far the process's monotonic clock is ahead of the agent's.
-  void on_ready(int socket, Duration clock_lead, HostTime now);
+  void on_ready(int socket, Duration clock_lead, std::optional<Ring::Seat> seat, HostTime now);
   [[nodiscard]] Answer by_own_clock(int socket, Answer answer) const;
   virtual void on_answer(int socket, const Answer& answer, HostTime now) = 0;
-  void on_copied(int socket) { processes_.at(socket).send_held(); }
-  void note_unread_at_exit(int socket) { processes_.at(socket).left_some_unread = true; }
-  void note_kill(int socket) { processes_.at(socket).was_killed = true; }
   virtual void leave(int socket) = 0;
 
   [[nodiscard]] uid_t user() const { return user_; }
   [[nodiscard]] bool empty() const { return processes_.empty(); }
   [[nodiscard]] int first_socket() const { return processes_.begin()->first; }
-  [[nodiscard]] std::size_t loans_of(int socket) const { return processes_.at(socket).loans().size(); }
+  // It stays where it is until it leaves.
+  [[nodiscard]] Process& process(int socket) { return processes_.at(socket); }
   [[nodiscard]] std::size_t ready() const;
   // None is ready, and one would be if it answered.
   [[nodiscard]] bool hangs() const;

@@ -3,13 +3,19 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstring>
 
 #include "base/error.h"
 
 namespace hollowmere::attachment {
+namespace {
 
-Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs, Copier& copier)
+constexpr std::size_t kPostBytes = std::bit_ceil(sizeof(hm_post));
+
+}  // namespace
+
+Process::Process(int socket, const Attach& greeting, Offer offer, std::shared_ptr<Arena> inputs, Copier& copier)
     : socket_(socket),
       takes_details_(greeting.takes_details),
       reach_(greeting.reach),
@@ -19,23 +25,32 @@ Process::Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inpu
       copies_(std::make_shared<Copier::Account>(socket)) {
   if (!outputs_) throw InputError("the agent has no memory or open files left");
   const std::array files{inputs_->descriptor(), outputs_->descriptor()};
+  if (takes_details_) post_ = outputs_->allocate(kPostBytes, reach_).value_or(Buffer());
   if (greeting.program.role == Role::source)
     announcement_ = outputs_->allocate(sizeof(std::int64_t), reach_).value_or(Buffer());
   hm_agent_record welcome = record_of(HM_ATTACHED);
+  welcome.number = takes_details_ ? offer.board : 0;
+  welcome.instance = offer.agent;
   welcome.output_offset = outputs_->offset_of(announcement_, reach_).value_or(0);
   welcome.output_capacity = announcement_.size();
   if (!send_record(socket, welcome, false, files)) throw InputError("the agent cannot pass on its memory");
 }
 
-void Process::on_ready() {
-  if (has_mapped_) throw InputError("it said twice that it is ready");
+std::shared_ptr<Board> Process::new_board(uid_t user) const {
+  return post_.size() > 0 ? std::make_shared<Board>(outputs_, post_, user) : nullptr;
+}
+
+void Process::on_ready(std::optional<Ring::Seat> seat) {
   if (!outputs_->is_sealed()) throw InputError("it has not sealed its memory");
+  if (seat && post_.size() == 0) throw InputError("it was offered no ring");
+  if (seat) ring_.emplace(std::move(post_), std::move(*seat));
+  post_ = {};
   has_mapped_ = true;
 }
 
 void Process::fetch_pages(std::size_t output_bytes) {
   // Until it has sealed its memory, it could take the pages away again.
-  if (has_mapped_) outputs_->fetch_pages(std::min(output_bytes, room_to_keep()));
+  if (has_mapped_) outputs_->fetch_pages(std::min(output_bytes + kPostBytes, room_to_keep()));
 }
 
 void Process::announce_turns(HostTime first) {
@@ -54,10 +69,9 @@ std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
 }
 
 std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Buffer& input,
-                                              std::span<const Origin> origins, std::size_t output_bytes) {
+                                              std::span<const Origin> origins, std::optional<Buffer> output) {
   Loan loan{record};
   const std::optional<std::size_t> input_offset = share(input, loan);
-  const std::optional<Buffer> output = outputs_->allocate(output_bytes, reach_);
   const std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record), reach_);
   if (!input_offset || !output || !table) return std::nullopt;
   for (std::byte* next = table->data(); const Origin& origin : takes_details_ ? origins : origins.first(0)) {
@@ -78,6 +92,12 @@ std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, con
   return loan;
 }
 
+std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Result& result) {
+  return prepare(
+      record, result.payload, result.origins,
+      ring_ ? ring_->result_output(ring_->next_slot()) : outputs_->allocate(sizeof(hm_result_output), reach_));
+}
+
 void Process::name_hop(Loan& loan, const std::string& hop) {
   const std::optional<Buffer> text = inputs_->allocate(hop.size() + 1, reach_);
   if (!text) return;
@@ -93,7 +113,7 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
   record.missed = turn.missed;
   record.taken_us = turn.taken ? micros(*turn.taken) : 0;
   record.state_since = turn.state_since ? micros(*turn.state_since) : 0;
-  std::optional<Loan> loan = prepare(record, turn.input, turn.origins, turn.output_bytes);
+  std::optional<Loan> loan = prepare(record, turn.input, turn.origins, outputs_->allocate(turn.output_bytes, reach_));
   if (!loan) return std::nullopt;
   const std::optional<std::size_t> params_offset = share(turn.params, *loan);
   const std::optional<std::size_t> state_offset = share(turn.state, *loan);
@@ -111,6 +131,7 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
 
 bool Process::lend(Loan loan) {
   loan.record.number = ++sent_;
+  if (ring_) loan.slot = ring_->take_slot();
   loans_.push_back(std::move(loan));
   ++held_;
   if (send_held()) return true;
@@ -123,13 +144,25 @@ bool Process::lend(Loan loan) {
 bool Process::send_held() {
   if (copies_->parts_left > 0) return true;
   for (; held_ > 0; --held_) {
-    hm_agent_record record = loans_[loans_.size() - held_].record;
+    const Loan& loan = loans_[loans_.size() - held_];
+    hm_agent_record record = loan.record;
     record.release_us += micros(clock_lead);
     record.finish_by_us += micros(clock_lead);
     if (record.taken_us != 0) record.taken_us += micros(clock_lead);
-    if (!send_record(socket_, record, takes_details_)) return false;
+    if (ring_) {
+      ring_->send(loan.slot, record);
+    } else if (!send_record(socket_, record, takes_details_)) {
+      return false;
+    }
   }
   return true;
+}
+
+std::optional<Answer> Process::next_answer() const {
+  for (const Loan& loan : loans().first(ring_ ? loans_.size() - held_ : 0)) {
+    if (std::optional<Answer> answer = ring_->answer_to(loan.slot, loan.record.number)) return answer;
+  }
+  return std::nullopt;
 }
 
 Process::Loan Process::take_back(std::uint64_t number) {
@@ -137,6 +170,7 @@ Process::Loan Process::take_back(std::uint64_t number) {
   if (found == loans_.end() || is_held(*found)) throw InputError("it answered a turn that it did not have");
   Loan loan = std::move(*found);
   loans_.erase(found);
+  if (ring_) ring_->free_slot(loan.slot);
   hangs = false;
   return loan;
 }

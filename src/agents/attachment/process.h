@@ -10,6 +10,7 @@
 #include "attachment/attachments.h"
 #include "attachment/copier.h"
 #include "attachment/records.h"
+#include "attachment/ring.h"
 
 namespace hollowmere::attachment {
 
@@ -23,6 +24,7 @@ class Process {
     Buffer output;
     Buffer kept;  // the room for a stage's next state
     std::uint64_t tag = 0;
+    std::uint8_t slot = 0;  // in the ring
     HostTime began;
     Duration grace{};                // as in Turn
     bool is_over = false;            // the caller has been told how it ended
@@ -34,10 +36,19 @@ class Process {
     [[nodiscard]] HostTime finish_by() const { return host_time(record.finish_by_us); }
   };
 
-  // Sends it the memory. `inputs` is shared by the processes of one program.
-  Process(int socket, const Attach& greeting, std::shared_ptr<Arena> inputs, Copier& copier);
+  // What it is offered a ring with.
+  struct Offer {
+    std::uint64_t board = 0;
+    std::int64_t agent = 0;
+  };
 
-  void on_ready();
+  // Sends it the memory. `inputs` is shared by the processes of one program.
+  Process(int socket, const Attach& greeting, Offer offer, std::shared_ptr<Arena> inputs, Copier& copier);
+
+  // The one in its own memory. Null if it was offered no ring.
+  [[nodiscard]] std::shared_ptr<Board> new_board(uid_t user) const;
+  // Without a seat, its records take the socket.
+  void on_ready(std::optional<Ring::Seat> seat);
   [[nodiscard]] bool has_mapped() const { return has_mapped_; }
   [[nodiscard]] bool is_idle() const { return has_mapped_ && loans_.empty(); }
 
@@ -49,9 +60,8 @@ class Process {
   // Frames that wait stay within so much of either memory. The rest is for those that the process works on.
   [[nodiscard]] std::size_t room_to_keep() const { return reach_ / 2; }
 
-  // Puts a frame where the process can see it. Nothing if there is no room.
-  std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
-                              std::size_t output_bytes);
+  // Puts a result where the process can see it, to be lent next. Nothing if there is no room.
+  std::optional<Loan> prepare(const hm_agent_record& record, const Result& result);
   // Adds that text to a result. Without room for it, the result goes without.
   void name_hop(Loan& loan, const std::string& hop);
   // The same for a turn, with its params and its state.
@@ -61,14 +71,17 @@ class Process {
   // Sends those, if the copies are made. False if the process has gone.
   bool send_held();
   [[nodiscard]] bool is_held(const Loan& loan) const { return &loan >= loans_.data() + loans_.size() - held_; }
-  [[nodiscard]] std::size_t held() const { return held_; }
+  // The first that is in its ring.
+  [[nodiscard]] std::optional<Answer> next_answer() const;
   Loan take_back(std::uint64_t number);
   // The start of its output, which may be kept for long.
   [[nodiscard]] Buffer output_of(const Loan& loan, std::size_t length) const;
   [[nodiscard]] std::span<Loan> loans() { return loans_; }
   [[nodiscard]] std::span<const Loan> loans() const { return loans_; }
-  // How many of the last loans are still in its socket, or held back.
-  [[nodiscard]] std::size_t unread() const { return unread_records(socket_) + held_; }
+  // How many of the last loans are still in its ring or its socket, or held back.
+  [[nodiscard]] std::size_t unread() const { return (ring_ ? ring_->unread() : unread_records(socket_)) + held_; }
+  // The same for one that has gone, as far as that is known.
+  [[nodiscard]] std::size_t left_unread() const { return ring_ ? unread() : held_ + (left_some_unread ? 1 : 0); }
   // Whether it sees for itself that a result is late. Programs have done so since they have taken details.
   [[nodiscard]] bool minds_deadlines() const { return takes_details_; }
 
@@ -80,6 +93,8 @@ class Process {
 
  private:
   std::optional<std::size_t> share(const Buffer& bytes, Loan& loan);
+  std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
+                              std::optional<Buffer> output);
 
   int socket_;
   bool takes_details_;
@@ -87,6 +102,8 @@ class Process {
   bool has_mapped_ = false;
   std::shared_ptr<Arena> inputs_;
   std::shared_ptr<Arena> outputs_;
+  Buffer post_;  // an hm_post, at the start of the output memory
+  std::optional<Ring> ring_;
   Buffer announcement_;  // in a source's output memory
   Copier& copier_;
   std::shared_ptr<Copier::Account> copies_;

@@ -11,8 +11,8 @@ namespace {
 // How far a sink may fall behind.
 constexpr std::size_t kMostResults = 128;
 constexpr std::size_t kMostResultBytes = 2 * kLargestFrame;
-// How many of them its socket holds. Their memory is not freed when they become late.
-constexpr std::size_t kMostLent = 64;
+// How many of them its ring or its socket holds. Their memory is not freed when they become late.
+constexpr std::size_t kMostLent = HM_MOST_FRAMES;
 constexpr std::size_t kMostLentBytes = kMostResultBytes;
 // A result that has left the socket when the agent looks so soon after its deadline was taken in time.
 constexpr Duration kPromptLook = timers::kTickSlack;
@@ -115,8 +115,7 @@ void Reader::hand_out(HostTime now) {
     record.skipped = skipped;
     record.taken_us = result.taken ? micros(*result.taken) : 0;
     record.state_since = result.state_since ? micros(*result.state_since) : 0;
-    if (std::optional<Process::Loan> loan =
-            process.prepare(record, result.payload, result.origins, sizeof(hm_result_output))) {
+    if (std::optional<Process::Loan> loan = process.prepare(record, result)) {
       *loan->output.data() = std::byte();
       set_lease(process, *loan, result.lease);
       if (!result.hop.empty()) process.name_hop(*loan, result.hop);

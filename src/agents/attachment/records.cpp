@@ -73,6 +73,8 @@ Ready read_ready(const hm_answer_record& record) {
   return {offset_us, true};
 }
 
+}  // namespace
+
 Answer read_answer(const hm_long_answer_record& whole) {
   const hm_answer_record& record = whole.answer;
   const hm_outcome outcome = record.outcome > HM_TOOK_LATE ? HM_GAVE_UP : static_cast<hm_outcome>(record.outcome);
@@ -82,8 +84,6 @@ Answer read_answer(const hm_long_answer_record& whole) {
   return answer;
 }
 
-}  // namespace
-
 Request read_request(std::string_view bytes) {
   if (bytes.size() == sizeof(hm_attach_record)) {
     const auto record = copy_of<hm_attach_record>(bytes);
@@ -92,6 +92,15 @@ Request read_request(std::string_view bytes) {
     const auto record = copy_of<hm_long_answer_record>(bytes);
     if (record.answer.kind == HM_READY) return read_ready(record.answer);
     if (record.answer.kind == HM_DONE) return read_answer(record);
+  } else if (bytes.size() == sizeof(hm_ring_ready_record)) {
+    const auto record = copy_of<hm_ring_ready_record>(bytes);
+    if (record.ready.kind == HM_READY && record.board != 0 && record.member < HM_MOST_MEMBERS) {
+      Ready ready = read_ready(record.ready);
+      std::tie(ready.board, ready.member) = std::pair(record.board, record.member);
+      return ready;
+    }
+  } else if (bytes.size() == sizeof(std::uint32_t) && copy_of<std::uint32_t>(bytes) == HM_BELL) {
+    return Bell{};
   }
   throw InputError("it sent something that is no record");
 }

@@ -21,7 +21,11 @@ struct Attach {
 struct Ready {
   std::optional<Micros> clock_offset_us;  // of its time namespace
   bool minds_leases = false;
+  std::uint64_t board = 0;  // 0 if it takes no ring
+  std::uint16_t member = 0;
 };
+
+struct Bell {};
 
 struct Answer {
   std::uint64_t number = 0;
@@ -31,11 +35,12 @@ struct Answer {
   std::optional<HostTime> taken;
 };
 
-using Request = std::variant<Attach, Ready, Answer>;
+using Request = std::variant<Attach, Ready, Answer, Bell>;
 inline constexpr std::size_t kLongestRequest = sizeof(hm_attach_record);
 
 // Throws InputError, with a sentence for the program.
 Request read_request(std::string_view bytes);
+Answer read_answer(const hm_long_answer_record& whole);
 
 hm_agent_record record_of(hm_kind kind, std::string_view text = {});
 hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end);

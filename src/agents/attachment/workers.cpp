@@ -77,7 +77,7 @@ void Workers::leave(int socket) {
   const auto gone = processes_.extract(socket);
   if (!gone) return;
   const Process& process = gone.mapped();
-  const std::size_t unread = process.held() + (process.left_some_unread ? 1 : 0);
+  const std::size_t unread = process.left_unread();
   for (std::size_t left = process.loans().size(); const Process::Loan& loan : process.loans()) {
     const bool was_read = left-- > unread;
     const bool was_killed = process.was_killed && !loan.is_stuck;
@@ -117,7 +117,7 @@ void Workers::lend(Process& process, Batch batch, HostTime now) {
   std::vector<Process::Loan> loans;
   Batch rest;
   for (Turn& turn : batch) {
-    if (std::optional<Process::Loan> loan = process.prepare(turn)) {
+    if (std::optional<Process::Loan> loan = loans.size() < HM_MOST_FRAMES ? process.prepare(turn) : std::nullopt) {
       loan->tag = turn.tag;
       loan->began = now;
       loan->grace = turn.grace;
