@@ -205,13 +205,14 @@ class _Connection:
     def receive(self) -> _Record | None:
         """A turn or a result, or None for the agent's welcome."""
         if not self.memory:
-            return self._take_welcome()
+            self._take_welcome()
+            return None
         if self.has_hung_up:
             raise self.drop_backlog()
         if self.board:
             outputs = self.memory[1]
             slot = _SLOTS_AT + outputs[_ORDER_AT + self.taken % _MOST_FRAMES] * _SLOT_BYTES
-            record = tuple.__new__(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
+            record: _Record = tuple.__new__(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
             self.owed[record.number] = _GAVE_UP
             self.taken = record.number
             self.ring[_TAKEN] = record.number & _WORD

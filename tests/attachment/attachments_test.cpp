@@ -46,7 +46,7 @@ class Attached : public testing::Test, public Rig {
  protected:
   void call(const Program& program, std::uint64_t tag, Duration time = 1ms, std::string_view input = "frame") {
     const Buffer buffer = filled(agent->buffer_for(program, input.size()), input);
-    agent->call(program, {tag, {"c1", plant_time(70), now, 10ms}, 1, now + time, buffer, 8}, now);
+    agent->call(program, {tag, {"c1", plant_time(70), now, 10ms}, 1, now + time, {}, buffer, 8}, now);
   }
 
   void call_batch(std::uint64_t frames, Duration time = 1ms) {

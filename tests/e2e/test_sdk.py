@@ -116,9 +116,9 @@ class SdkTest(harness.TestCase):
         wait_for(lambda: program.next(0.05) is None and self.processes(name) > before, f"{name} to attach")
         return program
 
-    def compile(self, code):
+    def compile(self, code, sdk=SDK):
         program = self.folder / "program"
-        subprocess.run(["cc", "-Wall", "-Wextra", "-Werror", f"-I{SDK}", "-o", program, "-x", "c", "-"], input=code,
+        subprocess.run(["cc", "-Wall", "-Wextra", "-Werror", f"-I{sdk}", "-o", program, "-x", "c", "-"], input=code,
                        text=True, check=True)
         return program
 
@@ -198,6 +198,44 @@ class SdkTest(harness.TestCase):
                 periods = (int(instances[-1]) - int(instances[9])) // PERIOD_US
                 self.assertEqual(10 + sum(map(int, skipped[10:])), periods)
 
+    def test_programs_of_release_0_6_0_serve_a_chain_together_with_a_group(self):
+        old = Path(__file__).parent / "fixtures/sdk-0.6.0"
+        self.spawn(sys.executable, "-B", "-c", f"import sys; sys.path.insert(0, '{old}')\n{SOURCE}")
+        self.spawn(self.compile((SDK.parent / "examples/programs/model.c").read_text(), old), "edge-1")
+        wait_for(lambda: self.processes("count-spots"), "it to attach")
+        stages = [{"program": "count-spots", "wcet_us": 10_000, "out_bytes": 4, "on": ["edge-1"]}]
+        self.cluster.put(harness.chain("c", attached=True, stages=stages, deadline_us=1_000_000, readmit=True))
+        group = hollowmere.Group([hollowmere.sink("plc-1", "c", self.cluster.dir)])
+        self.addCleanup(group.close)
+        wait_for(lambda: (found := group.next(0.1)) and found[1].payload == bytes(4), "a result")
+
+    def test_one_thread_serves_the_sources_stages_and_sinks_of_many_chains_also_after_it_has_left(self):
+        names = [f"c{number}" for number in range(4)]
+        roles = {getattr(hollowmere, role)(node, name, self.cluster.dir): role for name in names
+                 for role, node in (("source", "cam-1"), ("stage", "edge-1"), ("sink", "plc-1"))}
+        group, served = hollowmere.Group(roles), set()
+        self.addCleanup(group.close)
+        self.assertRaisesRegex(ValueError, "in a group", next(iter(roles)).next, 0)
+
+        def serve():
+            while found := group.next(0.01):
+                program, item = found
+                if roles[program] != "sink":
+                    item.send(bytes(item.input).upper() or f"{item.chain} {item.instance}".encode())
+                elif not item.cause:
+                    self.assertEqual(item.payload, f"{item.chain} {item.instance}".upper().encode())
+                    served.add(item.chain)
+                if served == set(names):
+                    return True
+        wait_for(lambda: serve() or all(self.processes(name) == 3 for name in names), "all to attach")
+        for name in names:
+            stages = [{"program": name, "wcet_us": 2000, "out_bytes": 40, "on": ["edge-1"]}]
+            self.cluster.put(harness.chain(name, attached=True, bytes=40, stages=stages, deadline_us=1_000_000))
+        wait_for(serve, "results of all")
+        served.clear()
+        group.close()
+        wait_for(serve, "results of all again")
+
     def test_any_array_can_be_sent_by_a_python_that_names_no_seals(self):
         with mock.patch.dict(vars(fcntl)):
             vars(fcntl).pop("F_ADD_SEALS", None)
@@ -265,7 +303,7 @@ class SdkTest(harness.TestCase):
                 frame.f_trace_opcodes = True
                 if event == "opcode" and next(left, None) is None:
                     raise TimeoutError
-                return trace if frame.f_code.co_name in ("answer", "receive") else None
+                return trace if frame.f_code.co_name in ("answer", "receive", "tell_agent", "_take_bell") else None
             return trace
 
         source = self.attach("source", "cam-1", "c")
@@ -291,7 +329,7 @@ class SdkTest(harness.TestCase):
                 frame.f_trace_opcodes = True
                 if event == "opcode" and next(left, None) is None:
                     raise TimeoutError
-                return trace if frame.f_code.co_name == "receive" else None
+                return trace if frame.f_code.co_name in ("receive", "_take_welcome") else None
             return trace
 
         source = self.attach("source", "cam-1", "c")
