@@ -23,7 +23,9 @@ import subprocess
 import sys
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from operator import itemgetter
 from pathlib import Path
 from typing import Any
@@ -190,21 +192,24 @@ class Steps:
         return marks | site.summary()
 
     def grow(self) -> Json:
-        """Adds one device to the plant."""
+        """Adds one device to the plant, beside a random one and with the same hosts."""
         plant, name = self.site.plant, f"extra-{self.dice.randrange(10 ** 6)}"
-        switch = next(node for node, kind in self.site.kinds.items() if kind == "switch")
-        plant["nodes"].append({"id": name, "kind": "device"})
-        plant["links"].append({"id": name + "-link", "a": name, "b": switch, "mbps": 1000})
+        model = self.dice.choice([node for node in plant["nodes"] if node["kind"] == "device"])
+        cable = next(link for link in plant["links"] if model["id"] in (link["a"], link["b"]))
+        plant["nodes"].append(model | {"id": name})
+        plant["links"].append(cable | {"id": name + "-link", "a" if cable["a"] == model["id"] else "b": name})
         (self.site.folder / "grown.json").write_text(json.dumps(plant))
         tables = sum(self.site.swarm.column(TABLES))
         result = self.command("plant", "-f", self.site.folder / "grown.json")
         return {"tables_sent": sum(self.site.swarm.column(TABLES)) - tables} | result
 
     def command(self, *words: Any) -> Json:
-        """Runs it, such as `command:what-if:--all`, while another client asks for one decision after another."""
-        site, waits_s = self.site, []
-        connection = site.connect(site.live()[0])
-        connection.connect()
+        """Runs it, such as `command:what-if:--all`, while each controller is asked for one decision after another,
+        and for one plan after another."""
+        site = self.site
+        plans = (("PUT", "/v1/chains/trial?dry_run=true", json.dumps(put["chain"] | {"id": "trial"}))
+                 for put in site.puts)
+        plan = min(islice(plans, 20), key=lambda one: self._longest_wait_ms(site.live()[0], one, lambda: True))
         for pid in site.pids():
             Path(f"/proc/{pid}/clear_refs").write_text("5")  # resets its peak of memory
         before_mib = [memory_mib(pid) for pid in site.pids()]
@@ -216,16 +221,25 @@ class Steps:
             time.sleep(1)  # for what follows it in the controllers
             return {"command_s": took_s, "exit": code}
 
-        with ThreadPoolExecutor() as aside:
+        with ThreadPoolExecutor(16) as aside:
             running = aside.submit(run)
-            while not running.done():
-                began = time.monotonic()
-                connection.request("DELETE", "/v1/chains/nobody", headers=site.headers)
-                connection.getresponse().read()
-                waits_s.append(time.monotonic() - began)
-                time.sleep(0.005)
-        return running.result() | {"longest_decision_ms": round(1000 * max(waits_s)), "mib_before": before_mib,
-                                   "peak_mib": [memory_mib(pid, "VmHWM") for pid in site.pids()]} | site.summary()
+            waits = {name: [aside.submit(self._longest_wait_ms, index, request, running.done) for index in site.live()]
+                     for name, request in (("longest_decision_ms", ("DELETE", "/v1/chains/nobody", None)),
+                                           ("longest_plan_ms", plan))}
+        return (running.result() | {name: [one.result() for one in each] for name, each in waits.items()}
+                | {"mib_before": before_mib, "peak_mib": [memory_mib(pid, "VmHWM") for pid in site.pids()]}
+                | site.summary())
+
+    def _longest_wait_ms(self, index: int, request: tuple[str, str, str | None], is_over: Callable[[], bool]) -> int:
+        connection, longest_s = self.site.connect(index), 0.0
+        connection.connect()
+        while longest_s == 0 or not is_over():
+            began = time.monotonic()
+            connection.request(*request, headers=self.site.headers)
+            connection.getresponse().read()
+            longest_s = max(longest_s, time.monotonic() - began)
+            time.sleep(0.005)
+        return round(1000 * longest_s)
 
 
 def enter_own_network() -> None:
