@@ -61,7 +61,7 @@ TEST(PlantCheck, N1501TheLeaderTakesNobodysWordThatAPlantFits) {
   Bench bench(camera_on_its_server());
   ASSERT_FALSE(bench.put(real_chain("c")));
   ledger::SetPlant change = bench.checked(camera_on_its_server());
-  change.layout = std::make_shared<const Layout>(with_cable_to_switch(camera_on_its_server()));
+  change.edit = edit_between(bench.ledger.plant(), Plant(with_cable_to_switch(camera_on_its_server())));
   EXPECT_TRUE(bench.leader.apply({change}).again);
   EXPECT_THAT(bench.faults(), IsEmpty());
 }

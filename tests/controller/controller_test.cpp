@@ -74,6 +74,7 @@ class Controllers : public ::testing::Test {
   void carry(replica::Member from, Outbox& outbox) {
     for (auto& finished : workers[from].run(std::move(outbox.tasks)))
       members[from]->on_planned(std::move(finished), now);
+    std::ranges::move(outbox.chores, std::back_inserter(chores[from]));
     for (auto& [id, reply] : outbox.replies) EXPECT_TRUE(replies.emplace(id, std::move(reply)).second);
     outlets[from].take(outbox.to_agents, host_time(now));
     for (const auto& [session, frame] : outlets[from].take_output(host_time(now)).frames) {
@@ -118,6 +119,7 @@ class Controllers : public ::testing::Test {
 
   std::vector<std::unique_ptr<Controller>> members;
   std::array<InlineWorkers, 3> workers;
+  std::array<std::vector<ledger::Chore>, 3> chores;  // they wait for the test
   std::deque<feed::Outlet> outlets;
   std::map<RequestId, Reply> replies;
   std::vector<protocol::Install> installs;
@@ -292,7 +294,8 @@ class WaitingPlantChanges : public Controllers {
     auto layout = std::make_shared<Layout>(ledger().plant().layout());
     edit(layout->links[link_to(kCamera)]);
     const ledger::Tables& tables = ledger().tables();
-    const RequestId request = ask(1, Write{{ledger::SetPlant{layout, tables.plant_version, tables.next_grant}}});
+    const RequestId request = ask(1, Write{{ledger::SetPlant{edit_between(ledger().plant(), Plant(*layout)),
+                                                             tables.plant_version, tables.next_grant}}});
     pass(100 * kMillisecond);
     const RequestId admission = put(2, "c");
     pass(300 * kMillisecond);
@@ -329,7 +332,8 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForRepairsButNotForEver) {
     auto layout = std::make_shared<Layout>(ledger().plant().layout());
     layout->name += "'";
     const RequestId request =
-        ask(1, Write{{ledger::SetPlant{layout, ledger().tables().plant_version, ledger().tables().next_grant}}});
+        ask(1, Write{{ledger::SetPlant{edit_between(ledger().plant(), Plant(*layout)), ledger().tables().plant_version,
+                                       ledger().tables().next_grant}}});
     pass(200 * kMillisecond);
     EXPECT_FALSE(replies.contains(request));
     if (is_mended) judge_sink(Condition::healthy);
@@ -349,7 +353,7 @@ TEST_F(Controllers, AChangeOfThePlantWaitsForTheVerdictOnAnAlarm) {
   pass(kSecond);
   lagging = true;
   say(protocol::Heartbeat{now, ahead_us, {{kSwitch}, {alarm}}, 1});
-  ask(1, Write{{ledger::SetPlant{std::make_shared<Layout>(ledger().plant().layout()), 1}}});
+  ask(1, Write{{ledger::SetPlant{edit_between(ledger().plant(), ledger().plant()), 1}}});
   pass(50 * kMillisecond);
   lagging = false;
   for (replica::Member member = 0; member < members.size(); ++member) {
@@ -568,53 +572,6 @@ TEST_F(Controllers, ADryRunReservesNothing) {
   EXPECT_EQ(ledger().tables().revision, 0U);
 }
 
-class ControllersOfPassiveSwitches : public Controllers {
- protected:
-  ControllersOfPassiveSwitches() : Controllers(std::make_shared<const Plant>(layout("old"))) {}
-
-  static Layout layout(const std::string& name) {
-    Layout all = small_layout();
-    all.name = name;
-    all.nodes[kSwitch].passive = true;
-    all.nodes[kSwitch].buffer_bytes = 2'000'000;
-    return all;
-  }
-  // With one probe fewer than a controller would choose by itself.
-  [[nodiscard]] Write change_to(const std::string& name) {
-    const auto set = std::get<ledger::SetPlant>(admission::change_plant(ledger().tables(), layout(name)));
-    ChosenProbes chosen = choose_probes(Plant(*set.layout));
-    chosen.ways.pop_back();
-    return {.command = {set}, .probes = std::make_shared<const ChosenProbes>(chosen)};
-  }
-};
-
-TEST_F(ControllersOfPassiveSwitches, N715TheProbesOfANewPlantTravelAheadOfIt) {
-  pass(kSecond);
-  const Write write = change_to("sent");
-  ask(1, write);
-  std::vector<replica::Member> told;
-  for (const auto& [to, bytes] : members[1]->poll(now).to_peers) {
-    const Envelope envelope = read_envelope(bytes).value();
-    const auto* probes = std::get_if<ChosenProbes>(&envelope.gossip);
-    if (probes != nullptr && probes->ways == write.probes->ways) told.push_back(to);
-  }
-  EXPECT_EQ(told, (std::vector<replica::Member>{0, 2}));
-}
-
-TEST_F(ControllersOfPassiveSwitches, N715NoneChoosesProbesThatHaveComeAheadOfTheirPlant) {
-  const std::size_t usual = probes_of(ledger().plant()).all().size();
-  Write write = change_to("received");
-  members[0]->on_peer(1, {ledger().tables().epoch, *std::exchange(write.probes, nullptr)}, now);
-  const auto apply = [&](const Write& change) {
-    const RequestId request = ask(1, change);
-    pass(50 * kMillisecond);
-    EXPECT_EQ(refusal(request), std::nullopt);
-    return probes_of(ledger().plant()).all().size();
-  };
-  EXPECT_EQ(apply(write), usual - 1);
-  EXPECT_EQ(apply({change_to("another").command}), usual);
-}
-
 class ControllersOfManyAgents : public Controllers {
  protected:
   static constexpr int kAgents = 4'000;
@@ -630,6 +587,15 @@ class ControllersOfManyAgents : public Controllers {
     for (int agent = 0; agent < kAgents; ++agent) add(all, "sw" + std::to_string(agent), NodeKind::network_switch);
     return all;
   }
+  ledger::SetPlant one_more_device() {
+    Layout wanted = layout();
+    add(wanted, "new", NodeKind::device);
+    return std::get<ledger::SetPlant>(admission::change_plant(ledger().tables(), wanted));
+  }
+  void do_chores(replica::Member member) {
+    for (const ledger::Chore& chore : std::exchange(chores[member], {})) chore();
+    pass(150 * kMillisecond);
+  }
   static std::int64_t bytes_in_use() {
     if (__sanitizer_get_current_allocated_bytes != nullptr)
       return static_cast<std::int64_t>(__sanitizer_get_current_allocated_bytes());
@@ -639,18 +605,36 @@ class ControllersOfManyAgents : public Controllers {
 };
 
 // All decisions wait while an entry is applied. The memory that it fills counts that work without a clock.
-TEST_F(ControllersOfManyAgents, TheEntryThatAddsOneDeviceBuildsNothingForEachAgent) {
-  Layout wanted = layout();
-  add(wanted, "new", NodeKind::device);
+TEST_F(ControllersOfManyAgents, N715AllBuildAPlantBeforeItIsProposedAndItsEntryIsSmall) {
+  const ledger::SetPlant change = one_more_device();
+  const RequestId expecting = ask(1, ExpectPlant{change.edit, change.plant_version});
+  pass(10 * kMillisecond);
+  for (const replica::Member member : {1, 0, 2}) {
+    EXPECT_FALSE(replies.contains(expecting));
+    do_chores(member);
+  }
+  ASSERT_EQ(refusal(expecting), std::nullopt);
+  const PlantPtr built = change_by(change.edit, ledger().plant())->next;
   const PlantPtr old = ledger().tables().plant;  // freeing it would hide its successor
   lagging = true;
-  ask(0, Write{{std::get<ledger::SetPlant>(admission::change_plant(ledger().tables(), wanted))}});
+  ask(1, Write{{change}});
   pass(50 * kMillisecond);
+  for (const replica::Entry& entry : unapplied[2]) EXPECT_LT(entry.data->size(), 500);
   const std::int64_t before = bytes_in_use();
-  while (!unapplied[0].empty()) apply_next(0);
-  const std::int64_t built = bytes_in_use() - before;
-  ASSERT_EQ(ledger().plant().nodes().size(), old->nodes().size() + 1);
-  expected_failure("N715", built < 32 * std::int64_t{kAgents});
+  while (!unapplied[2].empty()) apply_next(2);
+  EXPECT_EQ(members[2]->ledger()->tables().plant, built);
+  EXPECT_LT(bytes_in_use() - before, 32 * std::int64_t{kAgents});
+}
+
+TEST_F(ControllersOfManyAgents, N715OneThatIsSlowToBuildAPlantHoldsItUpOnlyForAWhile) {
+  const ledger::SetPlant change = one_more_device();
+  const RequestId expecting = ask(1, ExpectPlant{change.edit, change.plant_version});
+  pass(3'100 * kMillisecond);
+  EXPECT_EQ(refusal(expecting), std::nullopt);
+  const RequestId changing = ask(1, Write{{change}});
+  pass(50 * kMillisecond);
+  EXPECT_EQ(refusal(changing), std::nullopt);
+  EXPECT_TRUE(ledger().plant().find_node("new"));
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ TEST_F(LoggedEffects, GiveEveryMemberTheLedgerAndTheAnswersThatTheCommandsDo) {
                                     {ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}},
                                     {ledger::NoteGaps{.below_promise = {{"a", 9 * kSecond}}}},
                                     {ledger::Decide{.steps = {ledger::Retire{"a"}}}},
-                                    {ledger::SetPlant{layout, 1, 100}},
+                                    {ledger::SetPlant{edit_between(*small_plant(), Plant(*layout)), 1, 100}},
                                     {ledger::Forget{.history = {1, 1, 1, 1, 1}}}}) {
     SCOPED_TRACE(command.action.index());
     const ledger::Outcome expected = plain.apply(command);

@@ -65,10 +65,10 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   void change_plant(const std::function<void(Layout&)>& edit) {
     Layout layout = ledger.plant().layout();
     edit(layout);
-    propose({ledger::SetPlant{.layout = std::make_shared<const Layout>(layout),
+    propose({ledger::SetPlant{.edit = edit_between(ledger.plant(), Plant(layout)),
                               .plant_version = ledger.tables().plant_version}},
             {});
-    feed.on_new_plant(ledger.tables());
+    feed.on_new_plant(ledger.tables(), ledger.plant_change().get());
     say(Heartbeat{});
   }
 

@@ -40,7 +40,7 @@ std::vector<std::string> entry_seeds() {
                                     {ledger::CreateToken{{.name = "mes", .sha256 = "00"}}},
                                     {ledger::SetHealth{{{node_part(kEdgeA), Condition::failed}}}},
                                     {ledger::Decide{.steps = {ledger::Retire{"a"}}}},
-                                    {ledger::SetPlant{std::make_shared<Layout>(small_plant()->layout()), 1, 100}}}) {
+                                    {ledger::SetPlant{edit_between(*small_plant(), *small_plant()), 1, 100}}}) {
     seeds.push_back(next_entry(ledger_with_a_chain(), command));
   }
   return seeds;

@@ -37,7 +37,7 @@ class NewCable : public LedgerTest {
     Layout layout = small_layout();
     layout.links.push_back({"second", kPlc, kEdgeC, 1'000, 1, 125'000});
     const Tables& tables = ledger.tables();
-    ASSERT_FALSE(apply({SetPlant{.layout = std::make_shared<const Layout>(layout),
+    ASSERT_FALSE(apply({SetPlant{.edit = edit_between(ledger.plant(), Plant(layout)),
                                  .plant_version = tables.plant_version,
                                  .proven_below = tables.next_grant,
                                  .proven_at = tables.revision}})

@@ -134,7 +134,8 @@ TEST_F(Failure, ANodeThatIsRemovedAndAddedAgainIsTheOneThatSpecsName) {
   fewer.nodes.pop_back();
   fewer.links.pop_back();
   for (const Layout& wanted : {fewer, small_layout()}) {
-    apply({SetPlant{std::make_shared<Layout>(renumber(ledger.plant(), wanted)), ledger.tables().plant_version}});
+    apply({SetPlant{edit_between(ledger.plant(), Plant(renumber(ledger.plant(), wanted))),
+                    ledger.tables().plant_version}});
   }
   EXPECT_EQ(ledger.plant().find_node("edge-c"), kEdgeC);
   EXPECT_EQ(ledger.tables().health[node_part(kEdgeC)].condition, Condition::unreachable);
@@ -207,7 +208,7 @@ TEST_F(Failure, ADrainMakesBeforeItBreaks) {
 TEST_F(Failure, APlantChangeIsStaleIfAGrantCameAfterItsCheck) {
   auto layout = std::make_shared<Layout>(small_layout());
   layout->links[link_to(kEdgeA)].delay_us = 50'000;
-  const SetPlant change{layout, 1, ledger.tables().next_grant};
+  const SetPlant change{edit_between(ledger.plant(), Plant(*layout)), 1, ledger.tables().next_grant};
   run("c", kEdgeA);
   EXPECT_TRUE(apply({change}).again);
   EXPECT_EQ(ledger.tables().plant_version, 1U);

@@ -25,7 +25,7 @@ class Stakes : public LedgerTest {
   void set_plant() {
     const Tables& tables = ledger.tables();
     ASSERT_FALSE(ledger
-                     .apply({SetPlant{.layout = std::make_shared<const Layout>(layout),
+                     .apply({SetPlant{.edit = edit_between(ledger.plant(), Plant(layout)),
                                       .plant_version = tables.plant_version,
                                       .proven_below = tables.next_grant,
                                       .proven_at = tables.revision}})

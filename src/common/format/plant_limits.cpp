@@ -91,10 +91,10 @@ constexpr std::array<Limit<Layout>, 4> kLimitsOfParts{{
     {slots, 1'000'000'000, "hyperperiod_us", "slots on all edge nodes and in both directions of all links together"},
 }};
 
-constexpr std::array<Limit<Plant>, 2> kLimitsOfWays{{
-    {links_of_all_stretches, 8'000'000, "nodes", "links on all ways between hosted devices and their hosts together"},
-    {steps_to_choose_probes, 150'000'000, "links", "steps of the search for the ways that watch its passive switches"},
-}};
+constexpr Limit<Plant> kLimitOfStretches{links_of_all_stretches, 8'000'000, "nodes",
+                                         "links on all ways between hosted devices and their hosts together"};
+constexpr Limit<Plant> kLimitOfProbes{steps_to_choose_probes, 150'000'000, "links",
+                                      "steps of the search for the ways that watch its passive switches"};
 
 bool has_zone(const Layout& layout, const std::string& zone) {
   return std::ranges::any_of(layout.nodes, [&](const Node& node) { return !node.removed && node.zone == zone; });
@@ -125,7 +125,8 @@ void PlantLimits::check_parts(const Layout& layout) const {
 }
 
 void PlantLimits::check_ways(const Plant& plant) const {
-  for (const auto& limit : kLimitsOfWays) limit.check(plant, stored_);
+  kLimitOfStretches.check(plant, stored_);
+  if (stored_ == nullptr || !need_the_same_probes(*stored_, plant)) kLimitOfProbes.check(plant, stored_);
 }
 
 }  // namespace hollowmere::format

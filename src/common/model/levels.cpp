@@ -7,6 +7,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/growth.h"
 #include "base/sorted.h"
 #include "model/passive.h"
 
@@ -35,8 +36,13 @@ Micros level_for(Micros stay_us) {
   return stay_us >= kTopLevel ? kTopLevel : ceil_div(stay_us, step_at(stay_us)) * step_at(stay_us);
 }
 
-Levels::Levels(const Plant& plant)
-    : plant_(&plant), queues_(plant), ports_(plant.has_segments() ? plant.resource_bound() : 0) {}
+Levels::Levels(const Plant& plant) : plant_(&plant), queues_(plant) { extend_plant(plant); }
+
+void Levels::extend_plant(const Plant& plant) {
+  plant_ = &plant;
+  queues_.extend_plant(plant);
+  if (plant.has_segments()) grow_with_room_to_spare(ports_, plant.resource_bound());
+}
 
 void Levels::set(ChainKey chain, std::vector<Flow> flows) {
   Load& load = loads_[chain];

@@ -42,6 +42,9 @@ class Levels {
   Levels(const Levels&) = delete;
   Levels& operator=(const Levels&) = delete;
 
+  // As Occupancy::extend_plant.
+  void extend_plant(const Plant& plant);
+
   // Books these flows in the place of the chain's earlier ones. Nothing may be read until settle() has been called.
   void set(ChainKey chain, std::vector<Flow> flows);
   void settle();

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/growth.h"
 #include "model/levels.h"
 
 namespace hollowmere {
@@ -62,14 +63,20 @@ Occupancy::~Occupancy() = default;
 Occupancy::Occupancy(Occupancy&&) noexcept = default;
 Occupancy& Occupancy::operator=(Occupancy&&) noexcept = default;
 
-void Occupancy::set_plant(PlantPtr plant) {
+void Occupancy::extend_plant(PlantPtr plant) {
   plant_ = std::move(plant);
   last_chain_ = kNoChain;
-  rows_.resize(plant_->resource_bound());
+  grow_with_room_to_spare(rows_, plant_->resource_bound());
   for (ResourceIndex resource = 0; resource < rows_.size(); ++resource)
     rows_[resource].capacity = plant_->capacity(resource);
-  levels_ = std::make_unique<Levels>(*plant_);
+  levels_->extend_plant(*plant_);
+  if (levels_in_use_) levels_in_use_->levels.extend_plant(*plant_);
+}
+
+void Occupancy::set_plant(PlantPtr plant) {
+  levels_ = std::make_unique<Levels>(*plant);
   levels_in_use_.reset();
+  extend_plant(std::move(plant));
   carry_loads_.clear();
   for (const auto& [chain, booked] : by_chain_) {
     add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
@@ -276,6 +283,12 @@ std::optional<std::string> Occupancy::overbooking_of(const Grant& grant) const {
 std::span<const GrantPtr> Occupancy::booked_for(ChainKey chain) const {
   const auto found = by_chain_.find(chain);
   return found == by_chain_.end() ? std::span<const GrantPtr>() : found->second;
+}
+
+std::vector<GrantPtr> Occupancy::all_booked() const {
+  std::vector<GrantPtr> all;
+  for (const auto& [chain, booked] : by_chain_) all.insert(all.end(), booked.begin(), booked.end());
+  return all;
 }
 
 std::vector<std::int32_t> Occupancy::calls(NodeIndex node, ProgramKey program, ChainKey without) const {

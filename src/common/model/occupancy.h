@@ -34,6 +34,8 @@ class Occupancy {
 
   // Keeps the bookings. The new plant has the same slots, and keeps the indices of the old one.
   void set_plant(PlantPtr plant);
+  // The same for a plant that only adds to the old one (PlantChange::only_adds). It looks at no booking.
+  void extend_plant(PlantPtr plant);
 
   // Books even past the capacity, and says whether all that it added is within it.
   // A fallback needs less beside its chain's grants, so those come first.
@@ -68,6 +70,8 @@ class Occupancy {
   [[nodiscard]] const CarryLoads& carry_loads() const { return carry_loads_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
+  // In no order, but each chain's as they were booked.
+  [[nodiscard]] std::vector<GrantPtr> all_booked() const;
   // How many calls of a program on a node the attached chains, other than one, may make in each slot of the
   // hyperperiod. A batch is one call.
   [[nodiscard]] std::vector<std::int32_t> calls(NodeIndex node, ProgramKey program, ChainKey without = kNoChain) const;

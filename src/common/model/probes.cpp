@@ -1,11 +1,9 @@
 #include "model/probes.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <xxhash.h>
 #include <algorithm>
 #include <bit>
 #include <boost/pending/disjoint_sets.hpp>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <queue>
@@ -272,36 +270,17 @@ class ProbeChoice {
   absl::flat_hash_set<Way> chosen_;
 };
 
-std::uint64_t digest_of(const Plant& plant) {
-  const std::string bytes = encode(plant.layout());
-  return XXH3_64bits(bytes.data(), bytes.size());
+// What the choice reads of a node or a link. Nothing if no probe can reach it.
+std::optional<std::tuple<NodeKind, bool, std::string_view>> traits_of_node(const Plant& plant, NodeIndex index) {
+  if (!plant.has_part(node_part(index)) || plant.is_hosted(index)) return std::nullopt;
+  return {{plant.nodes()[index].kind, plant.is_passive(index), plant.nodes()[index].zone}};
 }
 
-class ExpectedProbes {
- public:
-  void add(ChosenProbes chosen) {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(latest_, [&](const ChosenProbes& one) { return one.layout_digest == chosen.layout_digest; });
-    if (latest_.size() == kMost) latest_.pop_front();
-    latest_.push_back(std::move(chosen));
-  }
-
-  [[nodiscard]] std::optional<ChosenProbes> find(std::uint64_t layout_digest) {
-    const std::scoped_lock lock(mutex_);
-    const auto found = std::ranges::find(latest_, layout_digest, &ChosenProbes::layout_digest);
-    return found != latest_.end() ? std::optional(*found) : std::nullopt;
-  }
-
- private:
-  static constexpr std::size_t kMost = 8;  // each controller may be proposing a plant
-
-  std::mutex mutex_;
-  std::deque<ChosenProbes> latest_;
-};
-
-ExpectedProbes& expected_probes() {
-  static ExpectedProbes expected;
-  return expected;
+std::optional<std::tuple<NodeIndex, NodeIndex, double, TreeSet>> traits_of_link(const Plant& plant, LinkIndex index) {
+  if (!plant.has_part(link_part(index))) return std::nullopt;
+  const Link& link = plant.links()[index];
+  if (plant.is_hosted(link.a) || plant.is_hosted(link.b)) return std::nullopt;
+  return {{link.a, link.b, link.mbps, plant.trees().of(index)}};
 }
 
 }  // namespace
@@ -310,40 +289,63 @@ Probes::Probes(const Plant& plant, std::vector<Way> chosen)
     : all_(std::move(chosen)),
       by_node_(plant.nodes().size()),
       is_passed_(plant.part_bound()),
-      stretches_by_node_(plant.nodes().size()) {
+      stretches_by_node_(plant.nodes().size()),
+      devices_by_host_(plant.nodes().size()) {
   for (NodeIndex device = 0; device < plant.nodes().size(); ++device) {
     if (!plant.has_part(node_part(device))) continue;
     for (const NodeIndex host : plant.nodes()[device].hosts) {
+      devices_by_host_[host].push_back(device);
       for (const Way& way : ways_between(plant, device, host)) {
         stretches_.push_back(undirected(way));
         for (const NodeIndex end : {device, host}) stretches_by_node_[end].push_back(stretches_.back());
       }
     }
   }
+  std::ranges::sort(stretches_);
   for (const Way& way : all_) {
+    const std::vector<ResourceIndex> links = links_of(plant, way);
+    if (links.empty()) throw DecodeError("a probe is no way of its plant");
     for (const NodeIndex end : {plant.from(way.first), plant.to(way.last)}) by_node_[end].push_back(way);
-    for (const PartIndex part : parts_between_ends(plant, links_of(plant, way))) is_passed_[part] = true;
+    for (const PartIndex part : parts_between_ends(plant, links)) is_passed_[part] = true;
   }
 }
-
-ChosenProbes choose_probes(const Plant& plant) {
-  const std::uint64_t digest = digest_of(plant);
-  if (std::optional<ChosenProbes> expected = expected_probes().find(digest)) return std::move(*expected);
-  const ProbeChoice choice(plant);
-  ChosenProbes chosen{digest, {choice.chosen().begin(), choice.chosen().end()}};
-  std::ranges::sort(chosen.ways);
-  return chosen;
-}
-
-void expect_probes(ChosenProbes chosen) { expected_probes().add(std::move(chosen)); }
 
 const Probes& probes_of(const Plant& plant) {
   static const Probes kNone;
   if (!plant.has_segments()) return kNone;
   const Trees& trees = plant.trees();
-  std::call_once(trees.has_probes_,
-                 [&] { trees.probes_ = std::make_shared<const Probes>(plant, choose_probes(plant).ways); });
+  std::call_once(trees.has_probes_, [&] {
+    const ProbeChoice choice(plant);
+    std::vector<Way> chosen(choice.chosen().begin(), choice.chosen().end());
+    std::ranges::sort(chosen);
+    trees.probes_ = std::make_shared<const Probes>(plant, std::move(chosen));
+  });
   return *trees.probes_;
+}
+
+PlantPtr stored_plant(Layout layout, std::optional<std::vector<Way>> probes) {
+  for (const Link& link : layout.links) {
+    if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");
+  }
+  for (const Node& node : layout.nodes) {
+    if (!node.hosts.empty() && std::ranges::max(node.hosts) >= layout.nodes.size())
+      throw DecodeError("a device's host is no node");
+  }
+  auto plant = std::make_shared<const Plant>(std::move(layout));
+  if (!probes || !plant->has_segments()) return plant;
+  auto known = std::make_shared<const Probes>(*plant, std::move(*probes));
+  std::call_once(plant->trees().has_probes_, [&] { plant->trees().probes_ = std::move(known); });
+  return plant;
+}
+
+bool need_the_same_probes(const Plant& one, const Plant& other) {
+  if (!one.has_segments() || !other.has_segments()) return one.has_segments() == other.has_segments();
+  for (std::uint32_t index = 0; node_part(index) < std::max(one.part_bound(), other.part_bound()); ++index) {
+    if (traits_of_node(one, index) != traits_of_node(other, index) ||
+        traits_of_link(one, index) != traits_of_link(other, index))
+      return false;
+  }
+  return true;
 }
 
 std::int64_t steps_to_choose_probes(const Plant& plant, std::int64_t most) {

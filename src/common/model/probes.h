@@ -16,7 +16,7 @@ inline constexpr Duration kPingEvery = std::chrono::milliseconds(50);
 // A heartbeat vouches for a stretch only if a ping that left within this time has been answered.
 inline constexpr Duration kEchoCountsFor = 3 * kPingEvery;
 
-// They follow from the plant alone, so every controller has the same ones. They are chosen so that:
+// The ledger stores them with the plant, so every controller has the same ones. They are chosen so that:
 // - If any way between two agents passes one part and avoids another, then so does a probe. So each part has its own
 //   pattern of silence, and no single failure hides another part, as far as the plant's trees allow.
 // - The agents on one switch watch each other in a circle.
@@ -26,7 +26,7 @@ inline constexpr Duration kEchoCountsFor = 3 * kPingEvery;
 class Probes {
  public:
   Probes() = default;
-  // `chosen` is as in ChosenProbes.
+  // `chosen` is as all().
   Probes(const Plant& plant, std::vector<Way> chosen);
 
   // Each by its undirected name, ascending.
@@ -35,11 +35,15 @@ class Probes {
   [[nodiscard]] std::span<const Way> at(NodeIndex node) const {
     return node < by_node_.size() ? by_node_[node] : std::span<const Way>();
   }
-  // All ways between hosted devices and their hosts. These are no probes, since a device may answer no ping.
+  // All ways between hosted devices and their hosts, ascending. These are no probes, since a device may answer no ping.
   [[nodiscard]] std::span<const Way> stretches() const { return stretches_; }
   // Those that end at the host or the device.
   [[nodiscard]] std::span<const Way> stretches_at(NodeIndex node) const {
     return node < stretches_by_node_.size() ? stretches_by_node_[node] : std::span<const Way>();
+  }
+  // The devices that have it among their hosts, ascending.
+  [[nodiscard]] std::span<const NodeIndex> devices_of(NodeIndex host) const {
+    return host < devices_by_host_.size() ? devices_by_host_[host] : std::span<const NodeIndex>();
   }
   // Whether any probe passes the link or the passive switch.
   [[nodiscard]] bool pass(PartIndex part) const { return part < is_passed_.size() && is_passed_[part]; }
@@ -50,22 +54,15 @@ class Probes {
   std::vector<bool> is_passed_;
   std::vector<Way> stretches_;
   std::vector<std::vector<Way>> stretches_by_node_;
+  std::vector<std::vector<NodeIndex>> devices_by_host_;
 };
 
-// The choice takes seconds in a large plant, and no repair is made while the thread that applies the log is at it. So
-// another thread makes it before the plant is proposed.
-struct ChosenProbes {
-  std::uint64_t layout_digest = 0;
-  std::vector<Way> ways;  // by their undirected names, ascending
-  TAGS(layout_digest = 1, ways = 2);
-};
-
-ChosenProbes choose_probes(const Plant& plant);
-// This process remembers the last few, so that `probes_of` need not choose them again. Any thread may call it.
-void expect_probes(ChosenProbes chosen);
-
-// Chosen at the first call, unless they were expected, and kept with the plant. Any thread may call it.
+// Chosen at the first call, which takes seconds in a large plant, and kept with the plant. Any thread may call it.
 const Probes& probes_of(const Plant& plant);
+// A plant whose probes have been chosen before, if any are given. Throws DecodeError if they are not its ways.
+PlantPtr stored_plant(Layout layout, std::optional<std::vector<Way>> probes);
+// Whether the two differ only in hosted devices, and in what else has no bearing on the choice.
+bool need_the_same_probes(const Plant& one, const Plant& other);
 
 // The work of that choice, as the number of times that it looks at a link. It gives up soon after `most`.
 std::int64_t steps_to_choose_probes(const Plant& plant, std::int64_t most);

@@ -102,6 +102,8 @@ class Queues {
 
   // The plant must outlive this.
   explicit Queues(const Plant& plant) : plant_(&plant) {}
+  // As Occupancy::extend_plant.
+  void extend_plant(const Plant& plant) { plant_ = &plant; }
 
   // Books `after` in the place of `before`, either of which may be empty. This and the next two take effect only with
   // refresh(), until which the port must not be read.

@@ -21,6 +21,7 @@ using TreeSet = std::bitset<kMaxTrees>;
 TreeIndex lowest_of(const TreeSet& trees);
 
 class Probes;
+struct Way;
 
 // Look-ups for the trees that a plant's links name.
 class Trees {
@@ -52,7 +53,9 @@ class Trees {
   [[nodiscard]] const std::optional<PartIndex>& unfinished() const { return unfinished_; }
 
  private:
-  friend const Probes& probes_of(const Plant& plant);  // model/probes.h
+  // Both in model/probes.h.
+  friend const Probes& probes_of(const Plant& plant);
+  friend PlantPtr stored_plant(Layout layout, std::optional<std::vector<Way>> probes);
 
   // Of a switch in one tree. Each piece of a tree hangs from any one of its switches.
   struct Place {

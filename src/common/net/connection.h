@@ -16,7 +16,7 @@
 namespace hollowmere::net {
 
 // What a connection is for. All share a controller's one port. Only a controller may open any but the first.
-enum class Channel : std::uint8_t { agent, replica, bulk, control };
+enum class Channel : std::uint8_t { agent, replica, bulk, control, gossip };
 
 // When agents stand in line for their handshakes, the lower ranks go first.
 using Rank = std::uint8_t;

@@ -59,7 +59,6 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
   }
   const auto shared = std::make_shared<const Plant>(renumber(present, wanted));
   const Plant& next = *shared;
-  const auto layout = std::make_shared<const Layout>(next.layout());
   if (const std::optional<LinkIndex> trunk = trunk_with_other_trees(present, wanted, next)) {
     return std::make_shared<const Refusal>(Refusal{
         .reason = Reason::bad_input,
@@ -81,7 +80,7 @@ std::variant<ledger::SetPlant, RefusalPtr> change_plant(const ledger::Tables& ta
       if (!empty) empty.emplace(shared);
       return repair::can_be_apart(*empty, next, *standby.spec);
     };
-    return ledger::SetPlant{.layout = layout,
+    return ledger::SetPlant{.edit = edit_between(present, next),
                             .plant_version = tables.plant_version,
                             .proven_below = tables.next_grant,
                             .ways_around = ledger::changed_ways_around(tables, next, can_part),
@@ -153,12 +152,11 @@ std::optional<std::vector<ledger::Move>> moves_for_plant(const ledger::Tables& t
 
 bool PlantChanges::begin(RequestId id, const ledger::Ledger& ledger, const ledger::SetPlant& change) {
   if (change.plant_version != ledger.tables().plant_version) return false;
-  const auto next = std::make_shared<const Plant>(*change.layout);
-  std::vector<PartIndex> parts = altered_parts(ledger.plant(), *next);
-  std::ranges::copy(devices_changing_homes(ledger.plant(), *next), std::back_inserter(parts));
-  for (NodeIndex node = 0; node < ledger.plant().nodes().size(); ++node) {
-    if (ledger.plant().nodes()[node].hosts != next->nodes()[node].hosts) parts.push_back(node_part(node));
-  }
+  const PlantChangePtr outcome = change_by(change.edit, ledger.plant());
+  if (outcome->only_adds) return false;
+  const PlantPtr& next = outcome->next;
+  std::vector<PartIndex> parts = outcome->altered;  // which has the devices that get other hosts
+  std::ranges::copy(outcome->rehomed, std::back_inserter(parts));
   if (parts.empty()) return false;
   Waiting waiting{next, change.plant_version, change.proven_at, change.may_interrupt};
   for (const ChainPtr& chain : ledger.chains_on(parts)) waiting.check(ledger, *chain);

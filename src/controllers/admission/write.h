@@ -10,7 +10,6 @@
 
 #include "job_pool/progress.h"
 #include "ledger/command.h"
-#include "model/probes.h"
 
 namespace hollowmere::admission {
 
@@ -47,7 +46,6 @@ struct Write {
   // The request as release 0.5.0 knew it, which left some fields out. It is tried after the command's claim, since the
   // key may have been stored by that release.
   std::optional<ledger::Claim> former_claim;
-  std::shared_ptr<const ChosenProbes> probes;  // may be null; those of a SetPlant's plant
 };
 
 struct Result {

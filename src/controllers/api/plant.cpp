@@ -81,9 +81,9 @@ Layout with_sorted_profiles(const Layout& given, bool renumbers_stalls) {
 }
 
 // One PUT of the plant. It starts again when grants were made on the changed parts while it was being checked.
-class PlantChange : public std::enable_shared_from_this<PlantChange> {
+class PlantPut : public std::enable_shared_from_this<PlantPut> {
  public:
-  explicit PlantChange(Call& call)
+  explicit PlantPut(Call& call)
       : options_(call),
         may_interrupt_(call.target.flag("interrupt")),
         wanted_(
@@ -118,9 +118,11 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       return call.refuse(**refusal, view->plant.get(), view->revision);
     }
     const auto& set = std::get<ledger::SetPlant>(verdict);
-    after_ = set.layout;
-    if (options_.dry_run) return answer(call, view->revision, view->plant_version, *after_);
-    write(call, *set.layout == view->plant->layout() ? Action(ledger::Decide{}) : Action(set));
+    change_ = change_by(set.edit, *view->plant);
+    if (options_.dry_run) return answer(call, view->revision, view->plant_version, change_->next->layout());
+    if (change_->next->layout() == view->plant->layout()) return write(call, ledger::Decide{});
+    call.ask(controller::ExpectPlant{set.edit, set.plant_version},
+             [self = shared_from_this(), set](Call& call, auto& /*reply*/) { self->write(call, set); });
   }
 
   // False if that cannot be done.
@@ -161,10 +163,6 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   void write(Call& call, Action action) {
     const bool can_race = std::holds_alternative<ledger::SetPlant>(action);
     controller::Write request = options_.write(std::move(action), [this] { return canonical(); });
-    if (can_race) {
-      const Plant next(*after_);
-      if (next.has_segments()) request.probes = std::make_shared<const ChosenProbes>(choose_probes(next));
-    }
     call.ask_anyway(std::move(request), [self = shared_from_this(), can_race](Call& call, auto& reply) {
       self->conclude(call, reply, can_race);
     });
@@ -176,7 +174,8 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
       return call.refuse(Reason::busy, "grants keep being made on the parts that would change; cordon them first");
     }
     if (reply.refusal) return call.refuse(*reply.refusal, reply.plant.get(), reply.revision);
-    if (!reply.repeated) return answer(call, reply.revision, view_->plant_version + (can_race ? 1 : 0), *after_);
+    if (!reply.repeated)
+      return answer(call, reply.revision, view_->plant_version + (can_race ? 1 : 0), change_->next->layout());
     // The ledger does not keep what the first attempt changed, so the differences are those that it shows now.
     call.with_ledger([self = shared_from_this(), revision = reply.revision](Call& call, const ledger::View& now) {
       self->answer(call, revision, now->plant_version, now->plant->layout(), true);
@@ -201,7 +200,7 @@ class PlantChange : public std::enable_shared_from_this<PlantChange> {
   std::set<std::string> moved_;
   ledger::View view_;
   std::optional<ledger::Claim> first_use_;  // of its key
-  std::shared_ptr<const Layout> after_;
+  PlantChangePtr change_;
 };
 
 void add_removed_nodes(std::string& text, const Plant& plant) {
@@ -225,7 +224,7 @@ void get_plant(Call& call) {
   });
 }
 
-void put_plant(Call& call) { std::make_shared<PlantChange>(call)->attempt(call); }
+void put_plant(Call& call) { std::make_shared<PlantPut>(call)->attempt(call); }
 
 void get_backup(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {

@@ -9,10 +9,9 @@
 #include "controller/agreement.h"
 #include "controller/feature_gate.h"
 #include "controller/log_entry.h"
-#include "controller/request.h"
+#include "controller/next_plants.h"
 #include "delivery/messages.h"
 #include "health/peer_messages.h"
-#include "model/probes.h"
 
 namespace hollowmere::controller {
 
@@ -24,7 +23,10 @@ struct Proposal {
   TAGS(term = 1, batch = 2);
 };
 
-using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint, ChosenProbes>;
+struct ChosenProbes {};  // only release 0.6.0 has sent it
+
+using Gossip = std::variant<Proposal, health::PeerMessage, delivery::Message, FeatureOffer, Fingerprint, ChosenProbes,
+                            PlantNotice>;
 
 struct Envelope {
   std::uint64_t epoch = 0;  // of the sender's ledger

@@ -54,7 +54,16 @@ struct ReadCluster {
   bool with_view = true;
 };
 
-using Request = std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster, ReadMisses>;
+// Answered once the controllers have built the plant that the edit leads to, or have had their time for that. A
+// SetPlant does without, but all decisions then wait while it is built.
+struct ExpectPlant {
+  PlantEditPtr edit;
+  std::uint64_t plant_version = 0;  // that it starts from
+  TAGS(edit = 1, plant_version = 2);
+};
+
+using Request =
+    std::variant<Write, ReadChain, ReadRevision, ReadLedger, ReadDelivery, ReadCluster, ReadMisses, ExpectPlant>;
 
 struct Cluster {
   replica::Member self = 0;

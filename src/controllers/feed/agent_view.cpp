@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/sorted.h"
 #include "feed/ways_view.h"
 #include "ledger/grants/duty.h"
 #include "ledger/grants/state_rules.h"
 #include "model/graph.h"
 #include "model/hosted.h"
+#include "model/probes.h"
 #include "model/protection.h"
 #include "model/state.h"
 #include "model/state_names.h"
@@ -81,11 +83,10 @@ protocol::Slice slice_for(const ledger::Tables& tables, std::span<const NodeInde
       slice.ports.push_back({node, port.link, plant.links()[port.link], far.address, far.is_inherited, far.is_revoked});
     }
   }
-  const auto is_here = [&](NodeIndex host) { return std::ranges::binary_search(hosted, host); };
-  for (NodeIndex node = 0; plant.has_segments() && node < plant.nodes().size(); ++node) {
-    if (plant.is_hosted(node) && std::ranges::any_of(plant.nodes()[node].hosts, is_here))
-      slice.nodes.push_back({node, plant.nodes()[node]});
-  }
+  std::vector<NodeIndex> devices;
+  for (const NodeIndex host : hosted) std::ranges::copy(probes_of(plant).devices_of(host), std::back_inserter(devices));
+  sort_and_drop_repeats(devices);
+  for (const NodeIndex device : devices) slice.nodes.push_back({device, plant.nodes()[device]});
   return slice;
 }
 

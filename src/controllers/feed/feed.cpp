@@ -4,7 +4,6 @@
 #include <xxhash.h>
 #include <algorithm>
 #include <iterator>
-#include <numeric>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -524,22 +523,32 @@ void Feed::on_revoked(const ledger::Tables& tables, ledger::ShortKey key) {
 }
 
 // A table describes the ways across passive switches, and those depend on the whole plant.
-void Feed::on_new_plant(const ledger::Tables& tables) {
-  follow_plant(tables, plant_->has_segments() || tables.plant->has_segments());
+void Feed::on_new_plant(const ledger::Tables& tables, const PlantChange* change) {
+  follow_plant(tables, plant_->has_segments() || tables.plant->has_segments(),
+               change != nullptr && change->only_adds ? &change->concerned : nullptr);
 }
 
-void Feed::follow_plant(const ledger::Tables& tables, bool renews_all_tables) {
+// Without a list, all nodes are concerned.
+void Feed::follow_plant(const ledger::Tables& tables, bool renews_tables, const std::vector<NodeIndex>* concerned) {
+  const NodeIndex first_new = concerned != nullptr ? plant_->nodes().size() : 0;
   plant_ = tables.plant;
-  may_count_.assign(plant_->nodes().size(), false);
-  for (NodeIndex node = 0; node < plant_->nodes().size(); ++node) {
+  if (concerned == nullptr) {
+    may_count_.clear();
+    old_contacts_.clear();
+  }
+  may_count_.resize(plant_->nodes().size());
+  for (NodeIndex node = first_new; node < plant_->nodes().size(); ++node) {
+    if (plant_->has_segments()) old_contacts_.push_back(node);
     if (plant_->nodes()[node].kind != NodeKind::device) continue;
     for (const NodeIndex host : possible_hosts(*plant_, node)) may_count_[host] = true;
   }
+  const auto is_concerned = [&](NodeIndex node) { return std::ranges::binary_search(*concerned, node); };
   std::vector<SessionId> leaving;
   for (auto& [id, session] : sessions_) {
+    const bool awaits_nodes = session.named.size() < session.hello.nodes.size();
+    if (concerned != nullptr && !awaits_nodes && std::ranges::none_of(session.hosted, is_concerned)) continue;
     session.named = nodes_named(*plant_, session.hello);
-    if (std::vector<NodeIndex> hosted = hosted_by(*plant_, session.named);
-        renews_all_tables || hosted != session.hosted) {
+    if (std::vector<NodeIndex> hosted = hosted_by(*plant_, session.named); renews_tables || hosted != session.hosted) {
       stop_feeding(session);
       session.hosted = std::move(hosted);
       session.own_word.reset();
@@ -555,8 +564,7 @@ void Feed::follow_plant(const ledger::Tables& tables, bool renews_all_tables) {
   for (const SessionId id : leaving) close(id);
   owners_.resize(plant_->nodes().size());
   orders_.emplace_back(plant_);
-  old_contacts_.resize(plant_->has_segments() ? plant_->nodes().size() : 0);
-  std::iota(old_contacts_.begin(), old_contacts_.end(), 0);
+  if (concerned == nullptr) orders_.emplace_back(order::ForgetContacts{});
   next_join_ = kLongAgo;
 }
 

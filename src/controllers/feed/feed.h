@@ -58,7 +58,8 @@ class Feed {
     follow_plant(tables, true);
   }
   // Those whose slice has changed get the new one, and those who have other nodes now get a new table too.
-  void on_new_plant(const ledger::Tables& tables);
+  // A change that only adds leaves alone all that it does not concern.
+  void on_new_plant(const ledger::Tables& tables, const PlantChange* change = nullptr);
   // Query 0 goes only to agents that have devices.
   void ask_tallies(const protocol::AskTallies& ask);
   // Asks each registered agent that is connected here, whichever controller feeds it. Returns their addresses.
@@ -139,7 +140,8 @@ class Feed {
   // Between registered agents that are connected here, whichever controller feeds them.
   void pass_on_testimonies(const ledger::Ledger& ledger, HostTime now);
   void count_returning_agents(const ledger::Tables& tables, HostTime now);
-  void follow_plant(const ledger::Tables& tables, bool renews_all_tables);
+  void follow_plant(const ledger::Tables& tables, bool renews_tables,
+                    const std::vector<NodeIndex>* concerned = nullptr);
   // The subscribers that are waiting for a table, and get every change from now on.
   std::vector<SessionId> attach_joiners(const ledger::Tables& tables);
   void order_tables(ledger::Ledger& ledger, HostTime now, PlantTime plant_now);

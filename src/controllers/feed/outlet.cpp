@@ -58,9 +58,9 @@ void Outlet::take(std::span<const Order> orders, HostTime now) {
                         [&](const order::Close& order) { close(order.session); },
                         [&](const WelcomePtr& welcome) { welcome->brief([&](const Briefing& one) { fill(one); }); },
                         [&](const order::SetContacts& order) { set_contacts(order); },
+                        [&](order::ForgetContacts) { contacts_ = {}; },
                         [&](const protocol::StandingAnswer& answer) { renew(answer); },
                         [&](const PlantPtr& plant) {
-                          contacts_ = {};
                           plant_ = plant;
                           owners_.resize(plant->nodes().size());
                         }};

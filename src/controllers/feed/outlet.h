@@ -42,12 +42,15 @@ struct Close {
 struct SetContacts {
   std::vector<protocol::Contact> contacts;
 };
+// Every session is detached already, or has been told of none.
+struct ForgetContacts {};
 }  // namespace order
 
 // A Place is filled by a later Briefing. The shell should take each Welcome out, and have another thread turn it into
 // those, in order. An outlet that gets one does that by itself.
-using Order = std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
-                           order::SetContacts, Place, WelcomePtr, BriefingPtr, protocol::StandingAnswer>;
+using Order =
+    std::variant<ledger::StatusChange, order::Tell, order::Attach, order::Detach, order::Close, PlantPtr,
+                 order::SetContacts, order::ForgetContacts, Place, WelcomePtr, BriefingPtr, protocol::StandingAnswer>;
 using Orders = std::vector<Order>;
 
 std::vector<WelcomePtr> take_welcomes(Orders& orders);

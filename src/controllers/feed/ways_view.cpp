@@ -68,10 +68,9 @@ std::vector<protocol::HostRoute> host_routes_at(const Plant& plant, std::span<co
   if (!plant.has_segments()) return {};
   const auto is_here = [&](NodeIndex node) { return std::ranges::binary_search(nodes, node); };
   std::set<std::pair<NodeIndex, NodeIndex>> pairs;
-  for (const Node& device : plant.nodes()) {
-    for (const NodeIndex own : device.hosts) {
-      if (!is_here(own)) continue;
-      for (const NodeIndex far : device.hosts) {
+  for (const NodeIndex own : nodes) {
+    for (const NodeIndex device : probes_of(plant).devices_of(own)) {
+      for (const NodeIndex far : plant.nodes()[device].hosts) {
         if (!is_here(far)) pairs.emplace(own, far);
       }
     }

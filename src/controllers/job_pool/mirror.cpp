@@ -56,6 +56,14 @@ void follow(planner::Planner& planner, std::span<const ledger::StatusChange> cha
   follow_all(planner, updates);
 }
 
+void follow_health(planner::Planner& planner, const ledger::Tables& tables) {
+  planner.set_attached(tables.programs);
+  planner.set_closed_ways(tables.closed_ways());
+  for (PartIndex part = 0; part < tables.health.size(); ++part) {
+    if (!tables.health[part].takes_grants()) planner.set_open(part, false);
+  }
+}
+
 planner::Planner planner_for(const ledger::Tables& tables) {
   planner::Planner planner(tables.plant);
   std::vector<Update> updates;
@@ -64,12 +72,8 @@ planner::Planner planner_for(const ledger::Tables& tables) {
     for (const Holding& holding : chain->grants) updates.push_back({holding.grant, true});
     for (const GrantPtr& rest : rest_of_old_room(chain.get())) updates.push_back({rest, true});
   });
-  planner.set_attached(tables.programs);
-  planner.set_closed_ways(tables.closed_ways());
+  follow_health(planner, tables);
   follow_all(planner, updates);
-  for (PartIndex part = 0; part < tables.health.size(); ++part) {
-    if (!tables.health[part].takes_grants()) planner.set_open(part, false);
-  }
   return planner;
 }
 

@@ -30,6 +30,9 @@ void add_updates(std::span<const ledger::StatusChange> changes, std::vector<Upda
 void follow(planner::Planner& planner, std::span<const Update* const> updates);
 void follow(planner::Planner& planner, std::span<const ledger::StatusChange> changes);
 
+// Tells a planner that has closed nothing yet which parts and ways take no new grants, and where programs are.
+void follow_health(planner::Planner& planner, const ledger::Tables& tables);
+
 // A planner that has booked every grant of the tables, and knows which parts take no new ones.
 planner::Planner planner_for(const ledger::Tables& tables);
 

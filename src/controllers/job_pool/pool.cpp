@@ -172,12 +172,18 @@ void Pool::on_new_ledger(ledger::Ledger& ledger) {
   on_new_plant();
 }
 
-void Pool::on_new_plant() {
-  ++generation_;
+void Pool::on_new_plant(const PlantChange* change) {
   view_ = nullptr;
-  updates_.clear();
   for (const auto& [id, running] : running_) running.job.progress->abandoned = true;
   for (const Waiting& waiting : waiting_) waiting.job.progress->abandoned = true;
+  if (change != nullptr && change->only_adds) {
+    for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
+      if (threads_[worker].loaded) give(worker, task::ExtendPlant{view()});
+    }
+    return;
+  }
+  ++generation_;
+  updates_.clear();
   std::exchange(loading_, std::make_shared<Progress>())->abandoned = true;
   const std::size_t planner_bytes = bytes_of_slots(ledger_->plant());
   for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {

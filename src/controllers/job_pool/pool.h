@@ -72,7 +72,8 @@ class Pool {
 
   // The ledger must live until the next call. Earlier holds lapse.
   void on_new_ledger(ledger::Ledger& ledger);
-  void on_new_plant();
+  // The planners are loaded anew, unless the change only adds.
+  void on_new_plant(const PlantChange* change = nullptr);
   void on_changes(std::span<const ledger::StatusChange> changes);
   // Their health or mode may have changed.
   void on_parts(std::span<const PartIndex> parts);

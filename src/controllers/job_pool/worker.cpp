@@ -22,6 +22,10 @@ std::optional<Finished> Worker::take(Task& task) {
   std::optional<Finished> finished;
   std::visit(
       Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
+                 [&](const task::ExtendPlant& next) {
+                   planner_->extend_plant(next.view->plant);
+                   follow_health(*planner_, *next.view);
+                 },
                  [&](const task::SetOpen& set) {
                    for (const auto& [part, open] : set.parts) planner_->set_open(part, open);
                    planner_->set_attached(set.programs);

@@ -24,6 +24,11 @@ struct Load {
   ProgressPtr progress;
 };
 
+// Keeps what is booked, and goes on in the view's plant.
+struct ExtendPlant {
+  ledger::View view;
+};
+
 // Every worker reads the same list, so handing it out costs the controller's thread little.
 using Updates = std::shared_ptr<const std::vector<Update>>;
 
@@ -42,7 +47,7 @@ struct Run {
 
 }  // namespace task
 
-using Task = std::variant<task::Load, task::Updates, task::SetOpen, task::Run>;
+using Task = std::variant<task::Load, task::ExtendPlant, task::Updates, task::SetOpen, task::Run>;
 
 struct Finished {
   enum class Ending : std::uint8_t {

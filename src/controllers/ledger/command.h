@@ -15,6 +15,7 @@
 #include "model/attached.h"
 #include "model/chain.h"
 #include "model/health.h"
+#include "model/plant_edit.h"
 
 namespace hollowmere::ledger {
 
@@ -230,15 +231,14 @@ struct SetPlant {
     bool is_too_close = false;
     TAGS(id = 1, parts = 2, grant = 3, is_too_close = 4);
   };
-  std::shared_ptr<const Layout> layout;  // keeps the indices of the present one
-  std::uint64_t plant_version = 0;       // of the present one
-  GrantId proven_below = 0;              // earlier grants have been proven against the new layout
+  PlantEditPtr edit;
+  std::uint64_t plant_version = 0;  // of the present one
+  GrantId proven_below = 0;         // earlier grants have been proven against the new layout
   std::vector<WaysAround> ways_around;
   Revision proven_at = 0;      // so have the specs of this revision, since an edit gives an old grant a new one
   Revision ways_at = 0;        // the ledger works out the ways of the chains that have changed since
   bool may_interrupt = false;  // simulated chains whose devices pass to another agent
-  TAGS(layout = 1, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6,
-       may_interrupt = 20);
+  TAGS(edit = 7, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6, may_interrupt = 20);
 };
 
 // Where an agent receives frames.

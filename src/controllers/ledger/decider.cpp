@@ -90,7 +90,7 @@ Effects Decider::take_effects() {
   take_rows(tables.agent_keys, effects, &RareEffects::agent_keys);
   if (small_fields_of(tables) == small_fields_of(small_tables_)) return effects;
   if (tables.plant_version != small_tables_.plant_version)
-    effects.edit_rare().layout = std::shared_ptr<const Layout>(tables.plant, &tables.plant->layout());
+    effects.edit_rare().plant_edit = ledger_.plant_change()->edit;
   SmallTables before = std::exchange(small_tables_, small_tables_of(tables));
   effects.edit_rare().small_tables.value = {std::move(before), small_tables_};
   return effects;

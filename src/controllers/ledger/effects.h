@@ -60,7 +60,8 @@ struct RareEffects {
   };
 
   std::optional<Instant> time;
-  std::optional<std::shared_ptr<const Layout>> layout;
+  std::optional<PlantEditPtr> plant_edit;
+  std::optional<std::shared_ptr<const Layout>> layout;  // in its place up to release 0.6.0
   std::vector<Row<Health>> health;
   std::vector<Row<std::string>> addresses;
   std::vector<Row<ShortKey>> agent_keys;
@@ -75,8 +76,9 @@ struct RareEffects {
   std::string large_changeover;
   std::vector<ResourceIndex> wanted;
 
+  [[nodiscard]] bool changes_plant() const { return plant_edit || layout; }
   TAGS(time = 1, layout = 2, health = 3, addresses = 4, agent_keys = 5, forget = 6, parts = 7, registered = 8,
-       revoked = 9, large_changeover = 10, wanted = 11);
+       revoked = 9, large_changeover = 10, wanted = 11, plant_edit = 40);
 };
 
 // What goes with the statuses.

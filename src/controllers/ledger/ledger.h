@@ -69,6 +69,8 @@ class Ledger {
 
   [[nodiscard]] const Tables& tables() const { return tables_; }
   [[nodiscard]] const Plant& plant() const { return *tables_.plant; }
+  // The one that has led to the present plant. Null if the ledger was loaded with that.
+  [[nodiscard]] const PlantChangePtr& plant_change() const { return plant_change_; }
   [[nodiscard]] const Occupancy& occupancy() const { return occupancy_; }
   [[nodiscard]] View view() { return std::make_shared<const Tables>(frozen_tables()); }
   // The same, for a Decider to begin with.
@@ -137,6 +139,7 @@ class Ledger {
   Outcome run(const Repair& repair);
   Outcome run(const SetPlant& set);
   Outcome run(const RaiseFeatures& raise);
+  void take_plant(PlantChangePtr change);
   void follow_plant(const SetPlant& set, const Plant& previous);
   void reissue_reworded(const Plant& previous, Revision up_to);
   void take_unsound_grants();
@@ -225,6 +228,7 @@ class Ledger {
   ChainStore store_;
   ChangeStore change_store_;
   Occupancy occupancy_;
+  PlantChangePtr plant_change_;
   bool may_be_unsound_ = false;  // some grant may overbook the plant or lack a proof (ledger/grants/unsound_grants.cpp)
   Contention contention_;
   NominationIndex nominated_;

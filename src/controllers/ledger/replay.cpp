@@ -27,7 +27,7 @@ Outcome Ledger::replay(const Effects& effects) {
            tables_.health[row.position].condition == Condition::unreachable;
   };
   const bool concerns_all =
-      effects.rare && (effects.rare->layout || std::ranges::any_of(effects.rare->health, changes_a_witness));
+      effects.rare && (effects.rare->changes_plant() || std::ranges::any_of(effects.rare->health, changes_a_witness));
   if (effects.rare) replay_rare(*effects.rare);
   replay_statuses(effects);
   contention_.lapse(tables_);
@@ -76,12 +76,9 @@ void Ledger::replay_rare(const RareEffects& rare) {
     small_fields_of(tables_) = small_fields_of(small->after);
     if (has_other_nominations) nominated_ = NominationIndex(tables_.nominations);
   }
-  if (rare.layout) {
-    tables_.plant = std::make_shared<const Plant>(**rare.layout);
-    occupancy_.set_plant(tables_.plant);
+  if (rare.changes_plant()) {
+    take_plant(change_by(rare.layout ? edit_between(plant(), Plant(**rare.layout)) : *rare.plant_edit, plant()));
     may_be_unsound_ |= tables_.feature_version < kLeastFeatureVersion;
-    contention_.on_new_plant(plant());
-    store_.renew_links(tables_);
   }
   if (rare.forget) run(*rare.forget);
 }

@@ -8,7 +8,7 @@
 #include "ledger/draft.h"
 #include "ledger/features.h"
 #include "ledger/grants/lost_grants.h"
-#include "model/ways.h"
+#include "model/probes.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -46,10 +46,12 @@ struct Head {
   std::vector<BadWay> bad_ways;
   std::vector<FreedRoomPtr> freed_room;
   std::vector<std::string> awaiting_room;
+  std::optional<std::vector<Way>> probes;  // of a plant with segments; absent up to release 0.6.0
   TAGS(epoch = 1, revision = 2, time_us = 3, next_grant = 4, plant_version = 5, openings = 6, feature_version = 7,
        reliefs = 8, nominations = 9, access = 20, history_count = 21, programs = 25, below_promise = 60, wall_us = 64,
        inherited = 100, in_pages = 101, open_changes = 112, plain_changes = 113, notable_changes = 114,
-       past_their_condition = 111, agent_keys = 102, bad_ways = 130, freed_room = 140, awaiting_room = 141);
+       past_their_condition = 111, agent_keys = 102, bad_ways = 130, freed_room = 140, awaiting_room = 141,
+       probes = 150);
 };
 
 // Of a Head or of Tables.
@@ -123,6 +125,8 @@ void put_front(Encoder& out, const Tables& tables, bool in_pages, std::optional<
   tables.ended_changes[0].for_each([&](const ChangePtr& change) { head.plain_changes.push_back(change); });
   tables.ended_changes[1].for_each([&](const ChangePtr& change) { head.notable_changes.push_back(change); });
   head.wall_us = wall_us.value_or(tables.wall_us);
+  if (in_pages && tables.plant->has_segments())
+    head.probes.emplace(probes_of(*tables.plant).all().begin(), probes_of(*tables.plant).all().end());
   out.put(kVersion);
   out.put(head);
   out.put(tables.plant->layout());
@@ -505,11 +509,7 @@ Tables decode_tables(std::string_view bytes) {
   for (const ChangePtr& change : head.open_changes) tables.open_changes.push_back(change);
   for (const ChangePtr& change : head.plain_changes) tables.ended_changes[0].push_back(change);
   for (const ChangePtr& change : head.notable_changes) tables.ended_changes[1].push_back(change);
-  auto layout = in.get<Layout>();
-  for (const Link& link : layout.links) {
-    if (std::max(link.a, link.b) >= layout.nodes.size()) throw DecodeError("a link leads to no node");
-  }
-  tables.plant = std::make_shared<const Plant>(std::move(layout));
+  tables.plant = stored_plant(in.get<Layout>(), head.probes);
   read_all(in, [&] {
     tables.health.push_back({});
     tables.set_health(tables.health.size() - 1, in.get<Health>());

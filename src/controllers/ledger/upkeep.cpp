@@ -9,7 +9,6 @@
 #include "ledger/ledger.h"
 #include "ledger/requests/plant_check.h"
 #include "model/hosted.h"
-#include "model/plant_change.h"
 #include "model/protection.h"
 #include "model/timers.h"
 #include "model/zones.h"
@@ -122,20 +121,34 @@ Outcome Ledger::run(const SetMode& set) {
   return {};
 }
 
+void Ledger::take_plant(PlantChangePtr change) {
+  plant_change_ = std::move(change);
+  tables_.plant = plant_change_->next;
+  if (plant_change_->only_adds) {
+    occupancy_.extend_plant(tables_.plant);
+    store_.add_links(plant());
+  } else {
+    occupancy_.set_plant(tables_.plant);
+    store_.renew_links(tables_);
+  }
+  contention_.on_new_plant(plant());
+}
+
 Outcome Ledger::run(const SetPlant& set) {
   // Not a decision, so the request's key stays free for the next attempt.
   Outcome stale{.again = true,
                 .refusal = make_refusal(Reason::stale_revision, "the plant or its grants changed meanwhile")};
   if (set.plant_version != tables_.plant_version) return stale;
-  const auto next = std::make_shared<const Plant>(*set.layout);
-  if (!chains_broken_by(next, tables_, set.may_interrupt, set.proven_at).empty()) return stale;
+  const PlantChangePtr change = change_by(set.edit, plant());
+  if (breaks_a_chain(*change, tables_, set.may_interrupt, set.proven_at)) return stale;
   const Revision last_in_previous = tables_.revision;
-  const std::vector<PartIndex> altered = altered_parts(plant(), *next);
-  const PlantPtr previous = std::exchange(tables_.plant, next);
-  occupancy_.set_plant(next);
+  const std::vector<PartIndex>& altered = change->altered;
+  const PlantPtr previous = tables_.plant;
+  const PlantPtr& next = change->next;
+  take_plant(change);
   tables_.health.grow(next->part_bound());
   tables_.addresses.grow(next->nodes().size());
-  for (NodeIndex node = 0; node < next->nodes().size(); ++node) {
+  for (NodeIndex node = change->only_adds ? previous->nodes().size() : 0; node < next->nodes().size(); ++node) {
     // A switch may have become passive, or a device have got a host or come to live in its switch's agent.
     if (!has_own_agent(*next, node) && !tables_.addresses[node].empty()) tables_.addresses.edit(node).clear();
     const Health& was = tables_.health[node_part(node)];
@@ -153,10 +166,9 @@ Outcome Ledger::run(const SetPlant& set) {
   ++tables_.plant_version;
   chronicle().record({.kind = HistoryEntry::plant_changed, .parts = altered});
   end_nominations([](const Nomination& /*any*/) { return true; });
-  contention_.on_new_plant(*next);
-  store_.renew_links(tables_);
   follow_plant(set, *previous);
-  reissue_reworded(*previous, last_in_previous);
+  if (!change->only_adds || previous->zone_parts().size() != next->zone_parts().size())
+    reissue_reworded(*previous, last_in_previous);
   old_rooms_.mark_all_due();
   weigh_stakes({}, true);
   count_opening();
@@ -199,8 +211,8 @@ void Ledger::reissue_reworded(const Plant& previous, Revision up_to) {
 
 // The ways around a part, and the gap that its loss leaves, depend on the plant.
 void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
-  std::vector<PartIndex> parts = altered_parts(previous, plant());
-  std::ranges::copy(devices_changing_homes(previous, plant()), std::back_inserter(parts));
+  std::vector<PartIndex> parts = plant_change_->altered;
+  std::ranges::copy(plant_change_->rehomed, std::back_inserter(parts));
   std::vector<ChainPtr> chains = chains_on(parts);
   std::erase_if(chains,
                 [](const ChainPtr& chain) { return chain->spec->protection == Protection::none && !chain->versions; });
@@ -210,7 +222,8 @@ void Ledger::follow_plant(const SetPlant& set, const Plant& previous) {
   const auto has_ways = [](const Holding& holding) { return asks_for_protection(*holding.spec); };
   tables_.chains.for_each([&](const ChainPtr& chain) {
     if (!chain) return;
-    if (chain->revision > set.ways_at ? std::ranges::any_of(chain->grants, has_ways) : known.contains(chain->id()))
+    if (chain->revision > set.ways_at ? std::ranges::any_of(chain->grants, has_ways)
+                                      : !known.empty() && known.contains(chain->id()))
       chains.push_back(chain);
   });
   std::ranges::sort(chains, {}, [](const ChainPtr& chain) { return chain->revision; });

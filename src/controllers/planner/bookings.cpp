@@ -61,18 +61,12 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
       occupancy_(plant),
       slots_(plant->timing().slots()),
       cycle_(plant->timing().cycle_us / plant->timing().slot_us),
-      traffic_(2 * plant->links().size()),
-      link_versions_(traffic_.size()),
-      meters_(plant->resource_bound()),
       edges_(topology.edge_count()),
       versions_(edges_.size(), 1),
       districts_(topology.district_count(), {.price = price_at(0)}) {
   occupancy_.skip_rechecks();
+  number_links(*plant);
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
-    for (const Plant::Port& port : plant->ports(node)) {
-      meters_[port.out] = {0, 0, plant->capacity(port.out), topology.number_of(port.out)};
-      meter_link(port.out, 0);
-    }
     if (plant->nodes()[node].kind != NodeKind::edge) continue;
     const ResourceIndex lanes = node_resource(node);
     meters_[lanes] = {0, 0, plant->capacity(lanes), topology.number_of(lanes)};
@@ -81,6 +75,30 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
     districts_[topology.district_of(node)].capacity += capacity;
     ++districts_[topology.district_of(node)].empty_nodes;
     lane_slots_ += capacity;
+  }
+}
+
+void Bookings::extend_plant(const PlantPtr& plant) {
+  occupancy_.extend_plant(plant);
+  forget_answers();
+  for (auto& [period, surveys] : surveys_by_period_) surveys.links.clear();
+  number_links(*plant);
+}
+
+// Each keeps its load.
+void Bookings::number_links(const Plant& plant) {
+  meters_.resize(plant.resource_bound());
+  traffic_.assign(2 * plant.links().size(), {});
+  link_versions_.assign(traffic_.size(), 0);
+  link_load_ = 0;
+  link_value_ = 0;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    for (const Plant::Port& port : plant.ports(node)) {
+      Meter& meter = meters_[port.out];
+      meter.capacity = plant.capacity(port.out);
+      meter.number = topology_.number_of(port.out);
+      meter_link(port.out, std::exchange(meter.load, 0));
+    }
   }
 }
 

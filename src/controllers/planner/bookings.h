@@ -44,6 +44,9 @@ class Bookings {
   // The topology must outlive this.
   Bookings(const PlantPtr& plant, const Topology& topology);
 
+  // After the topology has been replaced by that of a plant which only adds, and has the same districts.
+  void extend_plant(const PlantPtr& plant);
+
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
 
@@ -190,6 +193,7 @@ class Bookings {
     std::int64_t count = 0;
   };
 
+  void number_links(const Plant& plant);
   void forget_answers();
   Surveys& surveys_for(std::int32_t period, const Rate& rate);
   void fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const;

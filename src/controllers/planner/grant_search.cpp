@@ -27,9 +27,23 @@ constexpr std::int64_t kEffortForOneMoreTry = 100'000;
 
 }  // namespace
 
-GrantSearch::GrantSearch(const PlantPtr& plant)
-    : topology_(plant),
-      bookings_(plant, topology_),
+std::unique_ptr<GrantSearch::Ground> GrantSearch::ground_for(const PlantPtr& plant, std::unique_ptr<Ground> earlier) {
+  Topology topology(plant);
+  if (earlier && topology.has_districts_of(earlier->topology)) {
+    earlier->topology = std::move(topology);
+    earlier->bookings.extend_plant(plant);
+    return earlier;
+  }
+  // Compute is priced by district, so with other districts all of it is metered again.
+  const std::vector<GrantPtr> booked = earlier ? earlier->bookings.occupancy().all_booked() : std::vector<GrantPtr>();
+  earlier.reset();
+  auto ground = std::make_unique<Ground>(plant, std::move(topology));
+  for (const GrantPtr& grant : booked) ground->bookings.book(grant);
+  return ground;
+}
+
+GrantSearch::GrantSearch(const PlantPtr& plant, GrantSearch* earlier)
+    : ground_(ground_for(plant, earlier != nullptr ? std::move(earlier->ground_) : nullptr)),
       marks_(plant->part_bound()),
       costs_(topology_, bookings_, marks_, effort_),
       router_(topology_, bookings_, costs_, marks_, effort_),

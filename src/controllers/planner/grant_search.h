@@ -34,7 +34,8 @@ struct Pass {
 // pass of the earlier ones.
 class GrantSearch {
  public:
-  explicit GrantSearch(const PlantPtr& plant);
+  // It takes over the grants of an earlier one, as in Planner::extend_plant. That is then of no further use.
+  explicit GrantSearch(const PlantPtr& plant, GrantSearch* earlier = nullptr);
   GrantSearch(const GrantSearch&) = delete;
   GrantSearch& operator=(const GrantSearch&) = delete;
 
@@ -91,9 +92,19 @@ class GrantSearch {
   bool fits_as_booked(const GrantPtr& grant);
   bool accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result);
 
+  // What can pass from one search to the next.
+  struct Ground {
+    Ground(const PlantPtr& plant, Topology made) : topology(std::move(made)), bookings(plant, topology) {}
+
+    Topology topology;
+    Bookings bookings;
+  };
+  static std::unique_ptr<Ground> ground_for(const PlantPtr& plant, std::unique_ptr<Ground> earlier);
+
   Effort effort_;
-  Topology topology_;
-  Bookings bookings_;
+  std::unique_ptr<Ground> ground_;
+  Topology& topology_ = ground_->topology;
+  Bookings& bookings_ = ground_->bookings;
   Marks marks_;
   CostModel costs_;
   Router router_;

@@ -72,7 +72,8 @@ bool says_more(const Refusal& next, const Refusal& best) {
 
 class Planner::Impl {
  public:
-  explicit Impl(const PlantPtr& plant) : plant_(plant), search_(plant), has_many_devices_(has_many_devices(*plant)) {}
+  explicit Impl(const PlantPtr& plant, GrantSearch* earlier = nullptr)
+      : plant_(plant), search_(plant, earlier), has_many_devices_(has_many_devices(*plant)) {}
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
@@ -419,6 +420,8 @@ Planner::Planner(const PlantPtr& plant) : impl_(std::make_unique<Impl>(plant)) {
 Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
+
+void Planner::extend_plant(const PlantPtr& plant) { impl_ = std::make_unique<Impl>(plant, &impl_->search()); }
 
 bool Planner::book(const GrantPtr& grant) {
   const bool fits = impl_->search().bookings().book(grant);

@@ -65,6 +65,9 @@ class Planner {
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
 
+  // Goes on in a plant that only adds to its own (PlantChange::only_adds). The grants stay, and all is open again.
+  void extend_plant(const PlantPtr& plant);
+
   // Books even past the capacity, as happens while two plans race, and says whether the ledger could book it.
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);

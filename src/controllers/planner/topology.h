@@ -76,6 +76,9 @@ class Topology {
   [[nodiscard]] std::uint32_t district_of(NodeIndex edge) const { return districts_[edge]; }
   [[nodiscard]] std::size_t district_count() const { return samples_.size(); }
   [[nodiscard]] std::span<const NodeIndex> members_of(std::uint32_t district) const { return members_[district]; }
+  [[nodiscard]] bool has_districts_of(const Topology& other) const {
+    return edge_count_ == other.edge_count_ && members_ == other.members_;
+  }
   // An edge node with the district's labels. Districts with the same labels have the same one.
   [[nodiscard]] NodeIndex sample_of(std::uint32_t district) const { return samples_[district]; }
 

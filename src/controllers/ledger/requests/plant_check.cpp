@@ -247,4 +247,13 @@ std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& ta
   return broken;
 }
 
+bool breaks_a_chain(const PlantChange& change, const Tables& tables, bool may_interrupt, Revision proven_at) {
+  if (!change.only_adds) return !chains_broken_by(change.next, tables, may_interrupt, proven_at).empty();
+  bool breaks = false;
+  tables.chains.for_each([&](const ChainPtr& chain) {
+    breaks |= chain && chain->revision > proven_at && harm_to_chain(tables, *change.next, *chain, may_interrupt);
+  });
+  return breaks;
+}
+
 }  // namespace hollowmere::ledger

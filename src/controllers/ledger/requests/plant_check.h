@@ -42,5 +42,7 @@ struct BrokenChain {
 // whole ledger as loading does. The statuses up to `proven_at` are known to pass harm_to_chain.
 std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& tables, bool may_interrupt,
                                           std::optional<Revision> proven_at = std::nullopt);
+// Whether there is any. For a change that only adds, it books nothing.
+bool breaks_a_chain(const PlantChange& change, const Tables& tables, bool may_interrupt, Revision proven_at);
 
 }  // namespace hollowmere::ledger

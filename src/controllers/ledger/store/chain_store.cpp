@@ -153,6 +153,10 @@ void ChainStore::renew_links(const Tables& tables) {
   }
 }
 
+void ChainStore::add_links(const Plant& plant) {
+  if (!by_link_.empty()) by_link_.resize(plant.links().size());
+}
+
 void ChainStore::index_by_link(const Plant& plant) {
   if (!by_link_.empty()) return;
   by_link_.resize(plant.links().size());

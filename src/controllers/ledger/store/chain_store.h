@@ -31,6 +31,8 @@ class ChainStore {
   [[nodiscard]] std::vector<ChainPtr> on_links(const Tables& tables, const std::vector<bool>& marked) const;
   // After a change of the plant, since some chains are found by the cables of their ends.
   void renew_links(const Tables& tables);
+  // Enough if the plant only adds (PlantChange::only_adds).
+  void add_links(const Plant& plant);
   // Makes that quick from now on, at a cost to every change. It pays where failures are many and changes few.
   void index_by_link(const Plant& plant);
   // The chains that have unconfirmed sources, oldest revision first.
