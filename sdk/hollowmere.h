@@ -114,6 +114,9 @@ enum { HM_OLDEST_FRAME_S = 1800 };
 /* A group hands out nothing unless it has seen so recently that its agent has not hung up. No other agent or process
  * takes over as fast. */
 enum { HM_LOOK_EVERY_US = 200 };
+/* A stage whose turns follow each other closely stays awake for so long after its answer, since waking it would take
+ * longer. When that was in vain, it sleeps until so many more turns have come as soon. */
+enum { HM_LINGER_US = 250, HM_TURNS_TO_LINGER_AGAIN = 4 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -218,6 +221,11 @@ struct hm_post {
   struct hm_ring ring;
 };
 
+struct hm_habit {
+  int64_t idle_since_us; /* 0 unless a stage has had the last turn */
+  int sleeps_left;
+};
+
 /* A program's end of a board. */
 struct hm_desk {
   struct hm_board* board; /* or NULL */
@@ -235,6 +243,7 @@ struct hm_program {
   struct hm_ring* ring; /* NULL if the records come on the socket */
   struct hm_desk* desk; /* its own or its group's */
   struct hm_desk own_desk;
+  struct hm_habit habit;
   struct hm_group* group;
   struct hm_program* next_due;
   int member, is_due, is_too_slow;
@@ -269,6 +278,7 @@ struct hm_group {
   struct epoll_event* events;
   int64_t look_at_us, attach_at_us;
   struct hm_desk desk; /* for the members at one agent; any others ring their own bells */
+  struct hm_habit habit;
   int at_desk;
   uint32_t read;
   uint64_t board_number;
@@ -734,6 +744,21 @@ static inline int hm_ms_until_(int64_t end_us) {
   return left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
 }
 
+static inline int hm_lingers_(const struct hm_habit* self) {
+  return self->idle_since_us != 0 && self->sleeps_left == 0 && hm_now_us() < self->idle_since_us + HM_LINGER_US;
+}
+
+/* Call it at the end of a wait. */
+static inline void hm_learn_(struct hm_habit* self) {
+  if (self->idle_since_us == 0) return;
+  if (hm_now_us() < self->idle_since_us + HM_LINGER_US) {
+    self->sleeps_left -= self->sleeps_left > 0;
+  } else if (self->sleeps_left == 0) {
+    self->sleeps_left = HM_TURNS_TO_LINGER_AGAIN;
+  }
+  self->idle_since_us = 0;
+}
+
 /* `end_us` is 0 for no wait, and INT64_MAX for no end. */
 static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int room, int64_t end_us) {
   while (self->taken == 0 ||
@@ -741,7 +766,7 @@ static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int r
     if (self->socket < 0 && !self->group && hm_now_us() >= self->retry_at_us) hm_connect_(self);
     int wait_ms = hm_ms_until_(end_us);
     if (self->taken > 0 || (self->socket < 0 && (wait_ms < 0 || wait_ms > 10))) wait_ms = 10;
-    const int polled = hm_await_(self, wait_ms);
+    const int polled = hm_await_(self, self->taken == 0 && hm_lingers_(&self->habit) ? 0 : wait_ms);
     if (polled > 0) hm_receive_(self, polled);
     if (self->is_too_slow) hm_skip_overdue_(self, end_us);
     hm_drop_if_overtaken_(self);
@@ -758,9 +783,12 @@ static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int r
 static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, int room, int timeout_ms) {
   const int64_t now_us = hm_now_us();
   if (self->attached_by != getpid()) hm_close(self); /* a forked child attaches for itself */
+  if (self->taken > 0 && self->attach.role == HM_STAGE && !self->group) self->habit.idle_since_us = now_us;
   hm_come_back_(self, now_us);
   if (self->group) return 0;
-  return hm_take_(self, turns, room, timeout_ms < 0 ? INT64_MAX : now_us + (int64_t)timeout_ms * 1000);
+  const int taken = hm_take_(self, turns, room, timeout_ms < 0 ? INT64_MAX : now_us + (int64_t)timeout_ms * 1000);
+  if (taken > 0) hm_learn_(&self->habit);
+  return taken;
 }
 
 /* The same for one turn or result. The frames of a batch come one after another. */
@@ -870,11 +898,13 @@ static inline int hm_group_next_batch(struct hm_group* self, struct hm_program**
     self->opened_by = self->epoll < 0 ? 0 : getpid();
   }
   if (self->served && self->served->attach.role == HM_SINK) hm_come_back_(self->served, now_us);
+  if (self->served && self->served->attach.role == HM_STAGE) self->habit.idle_since_us = now_us;
   *program = self->served = NULL;
   for (int has_waited = 0;; now_us = hm_now_us()) {
     if (now_us >= self->attach_at_us) hm_attach_members_(self, now_us);
     if (now_us >= self->look_at_us && !hm_look_(self, 0)) return 0;
     if (!self->first_due) hm_read_board_(self);
+    if (!self->first_due && now_us < end_us && hm_lingers_(&self->habit)) continue;
     if (!self->first_due && self->at_desk > 0) {
       hm_ask_for_bell_(self->desk.board);
       hm_read_board_(self);
@@ -894,6 +924,7 @@ static inline int hm_group_next_batch(struct hm_group* self, struct hm_program**
     const int taken = hm_take_(member, turns, room, 0);
     if (hm_has_record_(member)) hm_mark_due_(self, member);
     if (taken == 0) continue;
+    hm_learn_(&self->habit);
     *program = self->served = member;
     return taken;
   }

@@ -60,7 +60,7 @@ _RING_AT, _ORDER_AT, _SLOTS_AT, _SLOT_BYTES = 4096, 4160, 4352, 768  # in an hm_
 _SENT, _TAKEN = 0, 32  # among a ring's words
 _SLOT_RECORD_AT = 64
 _WORD = 0xFFFFFFFF
-_LOOK_EVERY_US = 200  # as HM_LOOK_EVERY_US
+_LOOK_EVERY_US, _LINGER_US, _TURNS_TO_LINGER_AGAIN = 200, 250, 4  # as in hollowmere.h
 _Pin = Callable[[memoryview], ContextManager[object]]
 _pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
 _log = logging.getLogger("hollowmere")
@@ -552,6 +552,23 @@ def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result
     return result
 
 
+class _Habit:
+    """A stage whose turns follow each other closely stays awake for a moment after its answer."""
+
+    def __init__(self) -> None:
+        self.soon_us = 0  # a turn before then is close behind the last; 0 unless a stage has had that
+        self.sleeps_left = 0
+
+    def lingers(self) -> bool:
+        return not self.sleeps_left and now_us() < self.soon_us
+
+    def learn(self) -> None:
+        if self.soon_us:
+            is_close = now_us() < self.soon_us
+            self.sleeps_left = max(0, self.sleeps_left - 1) if is_close else self.sleeps_left or _TURNS_TO_LINGER_AGAIN
+            self.soon_us = 0
+
+
 _Item = TypeVar("_Item", Turn, Result)
 
 
@@ -572,7 +589,8 @@ class Program(Generic[_Item]):
         self._pin = pin
         self._group: Group | None = None
         self._retry_at = 0.0
-        self._is_too_slow = False
+        self._is_too_slow = self._has_had_turn = False
+        self._is_stage, self._habit = role == _STAGE, _Habit()
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
         self._last_reset = self._told_reset = 0  # the instances of those that a sink has got, and has been told of
@@ -602,17 +620,21 @@ class Program(Generic[_Item]):
             raise ValueError("it is in a group, so ask that")
         end = time.monotonic() + (1e6 if timeout is None else timeout)
         self._come_back()
+        if self._has_had_turn:
+            self._has_had_turn, self._habit.soon_us = False, now_us() + _LINGER_US
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
                     self._connection = _Connection(self.path, self._attach, self._pin, None, 0)
                 if not self._connection:
                     time.sleep(max(0, min(self._retry_at, end) - time.monotonic()))
-                elif self._connection.wait(max(0, end - time.monotonic()) * 1000):
+                elif self._connection.wait(0 if self._habit.lingers() else max(0, end - time.monotonic()) * 1000):
                     items = self._receive(self._connection, whole_batch, end)
                     if items is None:
                         continue
                     if items:
+                        self._habit.learn()
+                        self._has_had_turn = self._is_stage
                         return items
             except OSError as error:
                 self._give_up(error)
@@ -687,6 +709,7 @@ class Group:
         self._members: list[Program[Any]] = []
         self._due: collections.deque[int] = collections.deque()
         self._served: Program[Any] | None = None
+        self._has_had_turn, self._habit = False, _Habit()
         self._epoll = select.epoll()
         self._by_socket: dict[int, _Connection] = {}
         self._board: _Board | None = None  # for the members at one agent; any others ring their own bells
@@ -728,6 +751,8 @@ class Group:
             self._served._come_back()
             self._served = None
         due, at_us, has_waited = self._due, now_us(), False
+        if self._has_had_turn:
+            self._has_had_turn, self._habit.soon_us = False, at_us + _LINGER_US
         end_us = at_us + (10**15 if timeout is None else int(timeout * 1e6))
         while True:
             if at_us >= self._attach_at_us:
@@ -736,6 +761,9 @@ class Group:
                 self._look(0)
             if not due and self._board:
                 self._board.add_news(due, len(self._members))
+                if not due and at_us < end_us and self._habit.lingers():
+                    at_us = now_us()
+                    continue
                 if not due:
                     self._board.ask_for_bell()
                     self._board.add_news(due, len(self._members))
@@ -752,6 +780,8 @@ class Group:
                             due.popleft()
                         if items:
                             self._served = program if items[0].__class__ is Result else None
+                            self._habit.learn()
+                            self._has_had_turn = program._is_stage
                             return program, items
                     else:
                         due.popleft()

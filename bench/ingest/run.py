@@ -189,6 +189,10 @@ def usage(processes: list[Child]) -> Usage:
     return sums
 
 
+def busiest_of(use: Usage) -> float:
+    return max([0, *(use[key] for key in use if key.startswith("thread"))])
+
+
 def stolen_seconds(cores: list[int]) -> float:
     rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
     return sum(int(rows[f"cpu{core}"][8]) for core in cores) / os.sysconf("SC_CLK_TCK")
@@ -221,7 +225,10 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     agents = bed.up(plant, machines)
 
     def attach(role: str, node: str, threads: int, names: list[str]) -> Child:
-        return bed.start(node if node in machines else "server", folder / "players", role, node, threads, *names)
+        in_python = args.sdk == "python" and role != "probe"
+        players = ["env", "PYTHONPATH=sdk", sys.executable, "-B", source.with_suffix(".py")] if in_python else [
+            folder / "players"]
+        return bed.start(node if node in machines else "server", *players, role, node, threads, *names)
 
     def ends_of(role: str, some: list[Json]) -> list[Child]:
         by_node = collections.defaultdict(list)
@@ -282,14 +289,15 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     used = {name: collections.defaultdict(float, {key: (value - before[name][key]) / lasted
                                                   for key, value in after[name].items()}) for name in groups}
     for name, use in used.items():
-        busiest = max([0, *(use[key] for key in use if key.startswith("thread"))])
-        print(f"{name}: {use['cores']:.2f} cores, busiest thread {busiest:.2f}, keeping awake {use['spin']:.2f}, "
+        print(f"{name}: {use['cores']:.2f} cores, busiest thread {busiest_of(use):.2f}, keeping awake {use['spin']:.2f}, "
               f"{use['wakes']:.0f} wake-ups and {use['faults']:.0f} page faults a second")
     print(f"host: {stolen / lasted / len(own):.2%} stolen, {stalls['ok']} stalls over 1 ms, the longest "
           f"{stalls['longest_us'] / 1000:.1f} ms, {bed.drops()} packets dropped by the bridge")
     if urgent:
         print(f"the higher priority has {gbps_of(urgent):.2f} Gbit/s, and "
               f"{summed(urgent_sinks, from_us, to_us)['ok'] / max(due_of(urgent), 1):.3%} on time")
+    frame_us = busiest_of(used["server's agent"]) * args.seconds * 1e6 / max(due_of(admitted), 1)
+    print(f"a frame takes {frame_us:.1f} us of that agent's busiest thread")
     share = min(1, heard["ok"] / max(due_of(chains), 1))
     cores_used = [use["cores"] for use in used.values()]
     print(f"admitted {gbps_of(admitted):.2f} Gbit/s of {gbps_of(chains):.2f}, on time {share:.3%}, cores "
@@ -303,6 +311,7 @@ def main() -> None:
     parser.add_argument("--path", choices=["paced", "hosted", "small", "vplc"], default="paced")
     parser.add_argument("--seconds", type=int, default=20, choices=range(1, 601), metavar="1..600")
     parser.add_argument("--net", choices=["loopback", "bridge", "packets"], default="loopback")
+    parser.add_argument("--sdk", choices=["c", "python"], default="c", help="of the programs")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--lift", action="store_true", help="lift the server's carry_mbps")
     parser.add_argument("--all", action="store_true", help="count the frames of refused chains as missed")
