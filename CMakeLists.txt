@@ -23,7 +23,7 @@ endfunction()
 
 add_group(common ABOVE third_party LAYERS base model analysis format simulator protocol net)
 add_group(agents ABOVE hm_common
-          LAYERS dataplane attachment frames wire state ends turns dispatch carrier agent agent_host)
+          LAYERS dataplane attachment frames wire state ends turns dispatch carrier agent agent_host self_timing)
 add_group(controllers ABOVE hm_common
           LAYERS ledger planner replica job_pool health repair admission delivery feed controller server api)
 add_subdirectory(converter)

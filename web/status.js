@@ -25,7 +25,7 @@ function verdictOn({ attention: [worst, ...others] }) {
 }
 
 // Parts with these problems are still in service, so that list lacks them.
-const IN_SERVICE = ["broken_profile", "second_agent", "overloaded"];
+const IN_SERVICE = ["broken_profile", "second_agent", "overloaded", "overbooked"];
 
 function drawProblem(problem) {
   const { subject, kind, message, names } = problem;

@@ -12,7 +12,7 @@ Run it from a checkout's root, after `make`. It needs `cc`. Any `--net` but loop
 --net bridge   The same over veth and a Linux bridge, with a network namespace for each agent.
 --net packets  As bridge, but each write is cut into packets, and the receiver's veth joins them again (GRO).
 
-The server's `carry_mbps` is left at its default unless you give --lift. That of all other nodes is always lifted.
+The server's agent is booked by its own timing, unless you give --lift. All other agents may always be overbooked.
 The server and the other machines get different cores of those that this process may use, so start it with `taskset`.
 A frame is on time if its sink reads an intact result by the deadline on its own clock. Every period of an admitted
 chain is due, whether or not the sink hears of it. The first --warm-up seconds are reported apart.
@@ -46,7 +46,6 @@ BIN = os.path.abspath(os.environ.get("HOLLOWMERE_BIN", "build/bin/hollowmere"))
 # Bytes and period. No size is a multiple of a cipher's block.
 CAMERAS = [(200_003, 20_000), (1_300_021, 25_000), (5_000_011, 50_000), (12_000_017, 50_000), (25_000_009, 100_000)]
 LOOPS = [(201, 4_000), (1_001, 5_000), (2_503, 10_000), (8_009, 10_000)]
-LIFTED_MBPS = 10_000_000
 URGENT = 9
 
 
@@ -85,11 +84,10 @@ def chains_for(args: argparse.Namespace, senders: list[str]) -> list[Json]:
 def plant_for(args: argparse.Namespace, chains: list[Json]) -> Json:
     small = args.small
     busy = sum((35 if small else chain["stages"][0]["wcet_us"]) / chain["period_us"] for chain in chains)
-    nodes = [{"id": "server", "kind": "edge", "lanes": 1 + math.ceil(1.5 * busy), "jitter": "host", "stall": "stall",
-              **({"carry_mbps": LIFTED_MBPS} if args.lift else {})}]
+    nodes = [{"id": "server", "kind": "edge", "lanes": 1 + math.ceil(1.5 * busy), "jitter": "host", "stall": "stall"}]
     for name in sorted({chain[end] for chain in chains for end in ("source", "sink")}):
         nodes.append({"id": name, "kind": "device", "host": ["server"]} if name.startswith("hosted-") else
-                     {"id": name, "kind": "device", "stall": "stall", "carry_mbps": LIFTED_MBPS})
+                     {"id": name, "kind": "device", "stall": "stall"})
     for node in nodes:
         node.update({"send_window_us": args.window_us} if args.window_us and "host" not in node else {})
     links = [{"id": f"to-{node['id']}", "a": node["id"], "b": "switch", "mbps": 400_000, "jitter": "wire"}
@@ -105,6 +103,7 @@ class Bed:
 
     def __init__(self, args: argparse.Namespace, folder: Path, cores: dict[str, list[int]], ends: contextlib.ExitStack):
         self.folder, self.cores, self.ends, self.env = folder, cores, ends, dict(os.environ)
+        self.is_lifted = args.lift
         self.spaces = {} if args.net == "loopback" else {name: f"ingest-{os.getpid()}-{name}" for name in cores}
         for name in [name for name in self.env if name.startswith("HOLLOWMERE_")]:
             del self.env[name]
@@ -139,10 +138,11 @@ class Bed:
                 give_up(f"{line}: {done.stderr}")
 
     def start(self, machine: str, *words: object) -> Child:
+        lifted = {"HOLLOWMERE_OVERBOOK": "1000"} if self.is_lifted or machine != "server" else {}
         with open(self.folder / f"{machine}.log", "a") as log:
             child = subprocess.Popen(self.inside(machine) + list(map(str, words)), stdin=subprocess.PIPE,
                                      stdout=subprocess.PIPE, stderr=log, text=True,
-                                     env={**self.env, "HOLLOWMERE_DIR": str(self.folder / machine)})
+                                     env={**self.env, **lifted, "HOLLOWMERE_DIR": str(self.folder / machine)})
         self.ends.callback(child.wait)
         self.ends.callback(child.kill)
         return child
@@ -255,7 +255,7 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     admitted = [chain for chain in chains if chain["id"] in names]
     if len(admitted) < len(chains):
         said = applied.stdout + applied.stderr
-        print("refused:", next((line for line in said.splitlines() if "carry_mbps" in line), said[-600:]).strip()[:600])
+        print("refused:", next((line for line in said.splitlines() if "processor time" in line), said[-600:]).strip()[:600])
 
     applied_us = int(time.monotonic() * 1e6)
     time.sleep(args.warm_up)
@@ -285,6 +285,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
         del counts["longest_us"]
     print(f"{args.path} over {args.net}, MTU {args.mtu}: {len(admitted)} of {len(chains)} chains, "
           f"{len(machines)} agents, {due_of(chains)} frames due")
+    own_row = next(row for row in bed.ask("status")["agents"] if "server" in row["serves"])
+    print(f"booked {own_row.get('booked', 0):.0%} on {own_row.get('booked_on')}, by {own_row.get('machine')}")
     print(f"heard {dict(heard)}; in the warm-up {dict(early)}")
     used = {name: collections.defaultdict(float, {key: (value - before[name][key]) / lasted
                                                   for key, value in after[name].items()}) for name in groups}
@@ -313,7 +315,7 @@ def main() -> None:
     parser.add_argument("--net", choices=["loopback", "bridge", "packets"], default="loopback")
     parser.add_argument("--sdk", choices=["c", "python"], default="c", help="of the programs")
     parser.add_argument("--mtu", type=int, default=1500)
-    parser.add_argument("--lift", action="store_true", help="lift the server's carry_mbps")
+    parser.add_argument("--lift", action="store_true", help="let the server be overbooked")
     parser.add_argument("--all", action="store_true", help="count the frames of refused chains as missed")
     parser.add_argument("--priorities", action="store_true", help="give every second chain a higher priority")
     parser.add_argument("--chains", type=int, help="offer so many chains, in place of --gbps")

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/calls.h"
+#include "format/machines.h"
 #include "format/read.h"
 
 namespace hollowmere::lab {
@@ -30,7 +31,8 @@ Agreement compare_ledgers(const client::Settings& settings, const Plant& plant) 
   for (const json::value& status : client::list_of(*first, "chains")) {
     agreement.chains.push_back(std::make_shared<const Chain>(format::read_status(status, plant)));
   }
-  agreement.audit = analysis::audit(plant, agreement.chains);
+  const Machines machines = format::read_machines(format::Field(first->at("agents")), plant);
+  agreement.audit = analysis::audit(plant, agreement.chains, machines);
   return agreement;
 }
 

@@ -234,19 +234,6 @@ void make_switches_passive(Works& works) {
   }
 }
 
-// Each agent is declared able to fill all its links both ways, so that links and lanes are what limits such a plant.
-void declare_what_agents_carry(Layout& layout) {
-  std::vector<double> mbps(layout.nodes.size());
-  for (const Link& link : layout.links) {
-    for (const NodeIndex end : {link.a, link.b}) mbps[end] += 2 * link.mbps;
-  }
-  for (NodeIndex index = 0; index < mbps.size(); ++index) {
-    Node& node = layout.nodes[index];
-    if (!node.passive && node.hosts.empty())
-      node.carry_mbps = static_cast<std::int32_t>(std::clamp(mbps[index], 4e4, 1e7));
-  }
-}
-
 // As an owner would: with a class for small messages, and with what `assign` proposes for all chains of the scenario.
 Layout with_hosted_devices(Layout layout, const std::vector<Event>& scenario) {
   constexpr int kHosts = 3;
@@ -280,7 +267,6 @@ Workload generate(const Recipe& recipe) {
   if (recipe.storm) script.storm(recipe.seconds);
   std::vector<Event> scenario = script.finish();
   Layout layout = recipe.hosted ? with_hosted_devices(std::move(works.layout), scenario) : std::move(works.layout);
-  if (recipe.attached) declare_what_agents_carry(layout);
   return {std::make_shared<const Plant>(std::move(layout)), std::move(scenario)};
 }
 

@@ -67,10 +67,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.subject }} {{ $labels.name }} is slower than the proofs assume"}
       - alert: HollowmereAgentOverloaded
-        expr: job:hollowmere_attention_for:max{subject="node", kind="overloaded"}
+        expr: max by (job, subject, name) (job:hollowmere_attention_for:max{subject="node", kind=~"overloaded|overbooked"})
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "The agent of {{ $labels.name }} has too much to carry, and drops some chains' frames"}
+        annotations: {summary: "The agent of {{ $labels.name }} has too much to carry"}
       - alert: HollowmereChangeFailed
         expr: job:hollowmere_attention_for:max{subject="change", kind="trial_failed"}
         for: 30s

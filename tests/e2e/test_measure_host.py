@@ -1,28 +1,23 @@
 import json
-import signal
+import os
 import subprocess
-import time
-import unittest
 
 import harness
 
 
-@unittest.skipIf(harness.SANITIZED, "such an agent cannot carry the frames that are measured")
 class MeasureHost(harness.TestCase):
-    def test_the_figure_keeps_an_agent_half_busy_in_its_dearer_direction_though_the_machine_stalls(self):
-        argv = [harness.BINARY, "measure-host", "--seconds", "1", "-o", "json"]
-        with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, encoding="utf-8") as command:
-            self.assertIn("Timing small frames\n", command.stderr)
-            # The command holds the sources, so each second loses a quarter of the frames (N1420).
-            for _ in range(2):
-                time.sleep(0.75)
-                command.send_signal(signal.SIGSTOP)
-                time.sleep(0.25)
-                command.send_signal(signal.SIGCONT)
-            answer, remarks = command.communicate(timeout=3 * harness.PATIENCE_S)
-        self.assertEqual(command.returncode, 0, remarks)
-        costs = json.loads(answer)
-        # No cipher does 100 GB/s on one core, so a lower cost would mean that the frames did not pass the agent.
-        self.assertGreater(min(costs["byte_in_ns"], costs["byte_out_ns"]), 0.01)
-        self.assertGreater(costs["message_us"], 0)
-        self.assertAlmostEqual(costs["carry_mbps"], 4000 / max(costs["byte_in_ns"], costs["byte_out_ns"]), delta=100)
+    def measured(self, *prefix):
+        done = subprocess.run([*prefix, harness.BINARY, "measure-host", "--seconds", "1", "-o", "json"],
+                              capture_output=True, encoding="utf-8", timeout=3 * harness.PATIENCE_S, check=True)
+        self.assertNotIn("not_timed", done.stderr)
+        return json.loads(done.stdout)
+
+    def test_it_times_the_real_code_on_the_cores_that_it_may_use(self):
+        costs = self.measured("taskset", "-c", str(min(os.sched_getaffinity(0))))
+        machine = costs["machine"]
+        self.assertLessEqual(machine["cores"], 1)
+        # No cipher does 100 GB/s on one core, and no call of the kernel takes 50 ns.
+        self.assertGreater(min(machine["byte_in_ps"], machine["byte_out_ps"]), 10)
+        self.assertGreater(min(machine[name] for name in ("turn_ns", "message_ns", "parcel_out_ns")), 50)
+        self.assertEqual(costs["carry_mbps"], min(costs["in_mbps"], costs["out_mbps"]))
+        self.assertLess(costs["in_mbps"], 8e6 / machine["byte_in_ps"])

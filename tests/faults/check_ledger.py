@@ -9,8 +9,9 @@ from collections import defaultdict
 from pathlib import Path
 
 from checker import specs
+from checker.agents import Agents
 from checker.books import Books, limits_of
-from checker.ports import Ports, overloaded_agents
+from checker.ports import Ports
 from checker.proof import Proof
 from checker.statuses import fallbacks, present, spec_of, zone_part
 from checker.topology import Paths
@@ -67,6 +68,7 @@ def _protection_faults(paths, cabling, status):
 
 def faults_of(plant, ledger):
     proof, paths, books, ports = Proof(plant), Paths(plant), Books(plant), Ports(plant)
+    agents = Agents(plant, ledger)
     for status in ledger["chains"]:
         status["spec"].setdefault("stages", [])
         for fault in (*_proof_faults(proof, status), *_pacer_faults(plant, proof.cabling, status),
@@ -74,12 +76,13 @@ def faults_of(plant, ledger):
             yield f"{status['id']} {fault}"
         books.enter(status)
         ports.enter(status)
+        agents.enter(status)
     limits = limits_of(plant)
     for resource, slot in books.places():
         if (held := books.held((resource, slot))) > limits[resource]:
             yield f"slot {slot} of {resource} has {held}, and holds {limits[resource]}"
     yield from ports.faults()
-    yield from overloaded_agents(plant, ledger["chains"])
+    yield from agents.faults()
 
 
 if __name__ == "__main__":

@@ -15,6 +15,12 @@ using testing::HasSubstr;
 
 constexpr std::int32_t kTenGigabit = 125'000;  // bytes in each slot
 
+PlantPtr with_carry_mbps(const Sketch& sketch) {
+  Layout layout = sketch.plant()->layout();
+  for (Node& node : layout.nodes) node.carry_mbps = node.passive ? std::nullopt : std::optional(2'500);
+  return std::make_shared<const Plant>(layout);
+}
+
 // Each camera has a switch of its own, with a cable to each server, so only the servers are shared.
 struct Hall {
   explicit Hall(int server_count) {
@@ -27,6 +33,8 @@ struct Hall {
       for (const NodeIndex server : servers) sketch.link(own, server, kTenGigabit);
     }
   }
+
+  [[nodiscard]] PlantPtr plant() const { return with_carry_mbps(sketch); }
 
   [[nodiscard]] Spec chain(std::size_t camera, std::int32_t bytes) const {
     return {.source = cameras[camera],
@@ -48,12 +56,12 @@ constexpr std::int32_t kGigabit = 1'250'000;  // bytes in each period
 
 TEST(Carry, AServerTakesNoMoreRealFramesThanItsAgentCanCarry) {
   Hall hall(2);
-  Desk desk(hall.sketch.plant());
+  Desk desk(hall.plant());
   for (std::size_t camera = 0; camera < 4; ++camera) desk.admit(hall.chain(camera, kGigabit));
   const Refusal refusal = desk.refuse(hall.chain(4, kGigabit));
   EXPECT_EQ(refusal.reason, Reason::no_room);
   EXPECT_EQ(refusal.field, "carry_mbps");
-  EXPECT_THAT(refusal.message, HasSubstr("its carry_mbps is 2500 by default"));
+  EXPECT_THAT(refusal.message, HasSubstr("its carry_mbps is 2500"));
 
   Spec simulated = hall.chain(4, kGigabit);
   simulated.attached = false;
@@ -62,7 +70,7 @@ TEST(Carry, AServerTakesNoMoreRealFramesThanItsAgentCanCarry) {
 
 TEST(Carry, ThePlantMayDeclareMoreAndARetiredChainFreesItsLoad) {
   Hall hall(1);
-  Layout layout = hall.sketch.plant()->layout();
+  Layout layout = hall.plant()->layout();
   layout.nodes[hall.servers[0]].carry_mbps = 5'300;
   Desk desk(std::make_shared<const Plant>(layout));
   GrantPtr last;
@@ -74,14 +82,14 @@ TEST(Carry, ThePlantMayDeclareMoreAndARetiredChainFreesItsLoad) {
 
 TEST(Carry, AChainThatNoAgentCouldCarryIsImpossible) {
   Hall hall(1);
-  const Refusal refusal = Desk(hall.sketch.plant()).refuse(hall.chain(0, 3 * kGigabit));
+  const Refusal refusal = Desk(hall.plant()).refuse(hall.chain(0, 3 * kGigabit));
   EXPECT_EQ(refusal.reason, Reason::impossible);
   EXPECT_EQ(refusal.field, "carry_mbps");
 }
 
 TEST(Carry, EachMessageCostsSomethingHoweverSmall) {
   Hall hall(1);
-  Desk desk(hall.sketch.plant());
+  Desk desk(hall.plant());
   // Two messages of 32,784 bytes, 100 times a second, are 52.5 Mbit/s.
   for (std::size_t count = 0; count < 47; ++count) desk.admit(hall.chain(count % 6, 16));
   EXPECT_EQ(desk.refuse(hall.chain(0, 16)).field, "carry_mbps");
@@ -89,7 +97,7 @@ TEST(Carry, EachMessageCostsSomethingHoweverSmall) {
 
 TEST(Carry, AFallbackHasItsLoadBookedOnTheSpare) {
   Hall hall(2);
-  Desk desk(hall.sketch.plant());
+  Desk desk(hall.plant());
   Spec spec = hall.chain(0, kGigabit);
   spec.protection = Protection::edge;
   desk.admit(spec);
@@ -112,6 +120,8 @@ struct PassiveHall {
     for (int i = 0; i < 80; ++i) cameras.push_back(plugged_in(sketch.device()));
   }
 
+  [[nodiscard]] PlantPtr plant() const { return with_carry_mbps(sketch); }
+
   [[nodiscard]] Spec chain(std::size_t camera, std::int32_t bytes, std::int32_t deadline_us) const {
     return {.source = cameras[camera],
             .sink = plc,
@@ -131,7 +141,7 @@ struct PassiveHall {
 TEST(Carry, APacedMessageCountsAtTheSpeedThatItsRunAsksFor) {
   // Its mean is 400 Mbit/s, but a deadline of 5 ms asks for over 8,000.
   const PassiveHall hall(1);
-  Desk desk(hall.sketch.plant());
+  Desk desk(hall.plant());
   const Refusal refusal = desk.refuse(hall.chain(0, 5'000'000, 5'000));
   EXPECT_EQ(refusal.reason, Reason::impossible);
   EXPECT_EQ(refusal.field, "carry_mbps");
@@ -141,23 +151,43 @@ TEST(Carry, APacedMessageCountsAtTheSpeedThatItsRunAsksFor) {
 TEST(Carry, SlowStreamsCountForTheirManyParcels) {
   // Each has 20 Mbit/s, in 186 parcels of one packet with its headers (N1509), and so counts as 56.
   const PassiveHall hall(1);
-  Desk desk(hall.sketch.plant());
+  Desk desk(hall.plant());
   for (std::size_t camera = 0; camera < 44; ++camera) desk.admit(hall.chain(camera, 250'000, 400'000));
   EXPECT_EQ(desk.refuse(hall.chain(44, 250'000, 400'000)).field, "carry_mbps");
 }
 
 TEST(Carry, TheSearchPassesOverServersThatHaveRoomOnlyForAMessagesMean) {
   const PassiveHall hall(60);
-  Layout layout = hall.sketch.plant()->layout();
+  Layout layout = hall.plant()->layout();
   for (const NodeIndex server : std::span(hall.servers).first(59)) layout.nodes[server].carry_mbps = 1'000;
   layout.nodes[hall.servers.back()].lanes = 1;
   const GrantPtr grant = Desk(std::make_shared<const Plant>(layout)).admit(hall.chain(0, 5'000'000, 25'000)).front();
   EXPECT_EQ(grant->programs.front().node, hall.servers.back());
 }
 
+TEST(Carry, TheDefaultMachineTakesInWhatACardOfTwentyFiveGigabitBrings) {
+  const PassiveHall hall(1);
+  Desk desk(hall.sketch.plant());
+  for (std::size_t camera = 0; camera < 23; ++camera) desk.admit(hall.chain(camera, 11'000'000, 150'000));
+  EXPECT_NE(desk.refuse(hall.chain(23, 44'000'000, 150'000)).field, "machine");
+}
+
+TEST(Carry, AnAgentWithOneCoreTakesInLargeFramesOnTheThreadThatDecides) {
+  const AgentWork work = work_of_message(PacketFormat(), 1'000'000, 10'000, false);
+  Machine machine = default_machine();
+  machine.packet_ns = 0;
+  machine.millicores = 2'000;
+  EXPECT_EQ(use_of(machine, work).threads, AgentUse::wire);
+  machine.millicores = 1'000;
+  const AgentUse on_one = use_of(machine, work);
+  machine.millicores = 500;
+  EXPECT_DOUBLE_EQ(use_of(machine, work).share, 2 * on_one.share);
+  EXPECT_GT(on_one.share, 5 * use_of(default_machine(), work).share);
+}
+
 TEST(Carry, GrantsStoredBeforeTheLimitAreKeptAndLeaveNoRoomForNewOnes) {
   Hall hall(1);
-  const PlantPtr plant = hall.sketch.plant();
+  const PlantPtr plant = hall.plant();
   Layout roomy = plant->layout();
   roomy.nodes[hall.servers[0]].carry_mbps = 100'000;
   Desk desk(std::make_shared<const Plant>(roomy));
@@ -188,7 +218,7 @@ TEST(Carry, AChangeoverStopsARetiredChainThatSharesOnlyAnAgentWithItsSuccessor) 
     spec.id = std::to_string(spec.source);
     spec.stages.clear();
   }
-  const PlantPtr plant = sketch.plant();
+  const PlantPtr plant = hall.plant();
   const ledger::Put old{.spec = std::make_shared<const Spec>(specs[0]), .grants = Desk(plant).admit(specs[0])};
   ledger::Put next{.spec = std::make_shared<const Spec>(specs[1]), .grants = Desk(plant).admit(specs[1])};
   next.interrupt = true;
@@ -201,7 +231,7 @@ TEST(Carry, AChangeoverStopsARetiredChainThatSharesOnlyAnAgentWithItsSuccessor) 
   ledger.apply(
       {ledger::Decide{.steps = {ledger::Retire{specs[0].id}, next}, .changeover = true, .plant_version = version}});
   ASSERT_TRUE(ledger.find(specs[1].id));
-  EXPECT_LE(ledger.occupancy().carry_loads().at(crossing), carry_limit(plant->nodes()[crossing]));
+  EXPECT_LE(ledger.occupancy().agent_loads().bits_at(crossing), 2'500'000'000);
 }
 
 }  // namespace

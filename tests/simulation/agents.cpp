@@ -69,6 +69,19 @@ Agents::Host& Agents::host_of(NodeIndex node) {
   return *std::ranges::find(hosts_, possible_hosts(*plant_, plant_->home(node)).front(), &Host::node);
 }
 
+// Machines differ, and some are so slow that they limit what is admitted. Each timing is off as on a busy host.
+static hollowmere::Machine timed_machine(World& world, const std::string& node) {
+  const std::uint64_t kind = key_of_name(node);
+  hollowmere::Machine machine = default_machine();
+  machine.kind = kind;
+  machine.millicores = static_cast<std::int32_t>(500 << kind % 5);
+  machine.turn_ns = static_cast<std::int32_t>(10'000 << kind / 5 % 5);
+  Chance noise = world.chance_for("timing", node);
+  for (const auto [name, cost] : kMachineCosts)
+    machine.*cost += machine.*cost / 100 * static_cast<std::int32_t>(noise.below(100));
+  return machine;
+}
+
 void Agents::start(Host& host) {
   if (host.process.up()) return;
   host.process.start();
@@ -80,7 +93,8 @@ void Agents::start(Host& host) {
                       .boot = world_.bits(),
                       .tick_us = 10 * kMillisecond,
                       .time_mark = host.time_mark,
-                      .has_booted = true},
+                      .has_booted = true,
+                      .machine = timed_machine(world_, plant_->nodes()[host.node].id)},
       host.process.now());
   for (const agent::Fault& fault : host.network_faults) host.core->on_fault(fault, host.process.now());
   if (!mix_.has(Feature::attached)) return;

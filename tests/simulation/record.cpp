@@ -79,7 +79,7 @@ void Record::apply(const replica::Entry& entry) {
 }
 
 void Record::check_whole_ledger() {
-  const analysis::Audit audit = analysis::audit(ledger_.plant(), tables().sorted_chains());
+  const analysis::Audit audit = analysis::audit(ledger_.plant(), tables().sorted_chains(), tables().programs->machines);
   world_.require(audit.faults.empty(), "the ledger fails its audit at revision {}: {}", revision(),
                  fmt::join(audit.faults, "; "));
   world_.require(!reloaded_ || ledger::encode_tables(reloaded_->tables()) == ledger::encode_tables(tables()),
@@ -309,7 +309,14 @@ void Record::check_new_grants(const ledger::StatusChange& change, const ledger::
     world_.require(holding.purpose == Purpose::yield || !change.before->home.empty(), "{} is healed of nothing",
                    after.id());
   }
-  const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1});
+  for (const Holding& holding : new_holdings(change)) {
+    if (!holding.grant->attached) continue;
+    for (const NodeIndex node : agents_on(ledger_.plant(), *holding.grant)) {
+      if (ledger_.occupancy().agent_loads().use_at(node, tables().programs->machines).share > 0.75)
+        world_.count("grants on agents that are nearly full");
+    }
+  }
+  const analysis::Audit audit = analysis::audit(ledger_.plant(), {&change.after, 1}, tables().programs->machines);
   world_.require(audit.faults.empty(), "revision {} fails its audit: {}", after.revision,
                  fmt::join(audit.faults, "; "));
 }

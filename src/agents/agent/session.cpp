@@ -280,7 +280,8 @@ void Session::dial(HostTime now, Output& output) {
                                      .address = settings_.address,
                                      .boot = settings_.boot,
                                      .feature_version = kSupportedFeatureVersion,
-                                     .time_mark = settings_.time_mark});
+                                     .time_mark = settings_.time_mark,
+                                     .machine = settings_.machine});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "model/machine.h"
 #include "model/timers.h"
 #include "protocol/clock.h"
 #include "protocol/link_report.h"
@@ -32,6 +33,7 @@ struct Settings {
   bool has_booted = false;                      // since then, so the carrier's more exact record is gone
   protocol::RelayKey relay_key;
   std::vector<WatchedDevice> watched_devices;  // as an earlier process has saved them
+  std::optional<Machine> machine;              // as this process has timed itself
 };
 
 }  // namespace hollowmere::agent

@@ -44,7 +44,7 @@ bool Shedder::sheds(const Flow& flow, std::size_t place, Micros now) {
     chain.load = 0;
   }
   chain.priority = flow.holding.spec->priority;
-  chain.load = std::max(chain.load, carry_load(static_cast<std::int64_t>(most_bytes(flow, place)), flow.period_us));
+  chain.load = std::max(chain.load, carry_bits(static_cast<std::int64_t>(most_bytes(flow, place)), flow.period_us));
   chain.period_us = flow.period_us;
   chain.known_until = now + 2 * Micros{flow.period_us} + kSecond;
   return chain.is_shed;

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <algorithm>
 
@@ -5,6 +6,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "net/loop.h"
+#include "self_timing/self_timing.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -36,6 +38,18 @@ bool split_at_commas(std::vector<std::string>& nodes, std::string_view complaint
   return !nodes.empty();
 }
 
+// For tests of overload, HOLLOWMERE_OVERBOOK makes the agent claim to be so many times faster than it is.
+Machine timed_machine(const agent_host::AgentOptions& options) {
+  const char* given = std::getenv("HOLLOWMERE_OVERBOOK");  // NOLINT(concurrency-mt-unsafe): it has one thread yet
+  std::int32_t times = 1;
+  if (given != nullptr && (!absl::SimpleAtoi(given, &times) || times < 1))
+    throw InputError("HOLLOWMERE_OVERBOOK must be a whole number from 1 on");
+  Machine machine = self_timing::time_this_machine(options.programs.socket.parent_path(), !options.listen.loopback());
+  for (const auto [name, cost] : kMachineCosts) machine.*cost /= times;
+  machine.kind += times;
+  return machine;
+}
+
 int run_agent(const Arguments& arguments) {
   agent_host::AgentOptions options{
       .settings = settings_of(arguments),
@@ -51,6 +65,7 @@ int run_agent(const Arguments& arguments) {
   options.injects_jitter = arguments.has("--inject-jitter");
   if (options.settings.nodes.empty()) throw InputError("--nodes must name at least one switch or edge node");
   net::raise_open_file_limit();
+  options.settings.machine = timed_machine(options);
   try {
     agent_host::run_agent(options);
   } catch (const InputError& rejection) {

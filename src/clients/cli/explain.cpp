@@ -252,10 +252,12 @@ json::value explanation_from_files(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("--plant"));
   ledger::Tables tables = ledger::genesis(plant, 1, true);
   std::optional<Chain> chain;
-  for (const ChainPtr& one : format::load_ledger(arguments.text("--ledger"), *plant)) {
+  AttachedPrograms agents{.assumed = true};
+  for (const ChainPtr& one : format::load_ledger(arguments.text("--ledger"), *plant, nullptr, &agents.machines)) {
     tables.chains.push_back(one);
     if (one->id() == arguments.text("CHAIN")) chain = *one;
   }
+  tables.programs = std::make_shared<const AttachedPrograms>(std::move(agents));
   if (!chain) throw InputError("the ledger has no chain " + format::quote(arguments.text("CHAIN")));
   for (const Holding& holding : chain->grants) {
     if (const auto fault = analysis::path_fault(*plant, *holding.spec, *holding.grant))
@@ -311,6 +313,10 @@ int explain(const Arguments& arguments) {
                 : client::flag_of(grant, "other_spec") ? "Grant of the spec before"
                                                        : "Grant",
                 text_of(chain, "source"));
+  }
+  for (const json::value& agent : client::list_of(chain, "agents")) {
+    say("It takes {:.1f}% of the processor time that the agent of {} has for real frames.",
+        100 * number_of(agent, "booked"), text_of(agent, "node"));
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);
   if (client) print_measured(field_of(chain, "measured"));

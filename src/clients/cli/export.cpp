@@ -21,6 +21,7 @@ struct Snapshot {
   PlantPtr plant;
   std::vector<ChainPtr> chains;
   std::set<std::pair<std::string, GrantId>> upcoming;  // the grants that wait for a timed change, with their chains
+  Machines machines;
 
   [[nodiscard]] bool is_upcoming(const Holding& holding) const {
     return !upcoming.empty() && upcoming.contains({holding.spec->id, holding.id});
@@ -31,7 +32,8 @@ struct Snapshot {
 };
 
 Snapshot parse_snapshot(const PlantPtr& plant, std::string_view ledger) {
-  Snapshot snapshot{plant, format::parse_ledger(ledger, *plant)};
+  Snapshot snapshot{plant};
+  snapshot.chains = format::parse_ledger(ledger, *plant, nullptr, &snapshot.machines);
   // That reader leaves timed changes out, since their grants hold room like any others.
   format::parse_json_items(ledger, "chains", [&](const json::value& status) {
     for (const json::value& grant : client::list_of(status, "grants")) {
@@ -178,7 +180,7 @@ int export_timetables(const Arguments& arguments) {
   }
   const Snapshot snapshot = snapshot_of(arguments);
   (for_tsnkit ? save_for_tsnkit : print_timetables)(arguments, with_instances(snapshot));
-  const analysis::Audit audit = analysis::audit(*snapshot.plant, snapshot.chains);
+  const analysis::Audit audit = analysis::audit(*snapshot.plant, snapshot.chains, snapshot.machines);
   if (!audit.faults.empty()) {
     remark(fmt::format("Do not use this timetable: the ledger fails `verify` with {}, such as: {}",
                        counted(audit.faults.size(), "fault"), audit.faults.front()));

@@ -62,6 +62,14 @@ void print_plant(const json::value& view, const Target& target) {
   facts.add({"Plant", fmt::format("{}, version {}", text_of(field_of(view, "plant"), "name"),
                                   text_of(field_of(view, "plant"), "version"))});
   facts.add({"Agents", fmt::format("{} of {} heard", heard, agents.size())});
+  const auto booked = [](const json::value& agent) {
+    return field_of(agent, "booked").is_null() ? 0 : client::number_of(agent, "booked");
+  };
+  if (const auto fullest = std::ranges::max_element(agents, {}, booked);
+      fullest != agents.end() && booked(*fullest) > 0) {
+    facts.add({"Real frames", fmt::format("the fullest agent is that of {}, with {:.0f}% of its processor time booked",
+                                          some_of(list_of(*fullest, "serves")), 100 * booked(*fullest))});
+  }
   facts.add(
       {"Chains", fmt::format("{} running, {} admitted, {} displaced, {} revoked", text_of(chains, "running"),
                              text_of(chains, "admitted"), text_of(chains, "displaced"), text_of(chains, "revoked"))});

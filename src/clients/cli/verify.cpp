@@ -35,8 +35,9 @@ void print_for_a_person(const analysis::Audit& audit, std::size_t on_hosts) {
 int verify(const Arguments& arguments) {
   const PlantPtr plant = format::load_plant(arguments.text("PLANT"));
   std::vector<std::string> unreadable;
-  const std::vector<ChainPtr> chains = format::load_ledger(arguments.text("LEDGER"), *plant, &unreadable);
-  analysis::Audit audit = analysis::audit(*plant, chains);
+  Machines machines;
+  const std::vector<ChainPtr> chains = format::load_ledger(arguments.text("LEDGER"), *plant, &unreadable, &machines);
+  analysis::Audit audit = analysis::audit(*plant, chains, machines);
   audit.faults.insert(audit.faults.begin(), unreadable.begin(), unreadable.end());
   const std::size_t on_hosts =
       std::ranges::count_if(chains, [&](const ChainPtr& chain) { return is_protected_but_on_host(*plant, *chain); });

@@ -118,19 +118,27 @@ class SteadyLoads {
   explicit SteadyLoads(const Plant& plant) : plant_(plant), levels_(plant) {}
 
   void add_chain(std::string_view id, std::span<const Grant* const> grants) {
-    add_carry_loads(plant_, grants, 1, carried_);
+    carried_.add(plant_, grants, 1);
     if (!plant_.has_segments()) return;
     ids_.push_back(id);
     levels_.set(ids_.size(), flows_of(plant_, grants));
   }
 
-  void check(Audit& audit) {
+  void check(const Machines& machines, Audit& audit) {
+    absl::flat_hash_set<NodeIndex> processes;
+    for (const NodeIndex node : carried_.nodes()) {
+      std::optional<AgentOverload> overload = passes_carry_mbps(plant_, node, carried_.bits_at(node));
+      if (!overload && processes.insert(machines.agent_of(node)).second) {
+        if (const AgentUse use = carried_.use_at(node, machines); !use.fits()) overload = {.node = node, .use = use};
+      }
+      if (overload)
+        audit.faults.push_back(
+            fmt::format("node {}: {}", plant_.nodes()[node].id, overload->describe(plant_, machines)));
+    }
     levels_.settle();
     const Queues& queues = levels_.queues();
     for (NodeIndex index = 0; index < plant_.nodes().size(); ++index) {
       const Node& node = plant_.nodes()[index];
-      if (const auto load = carried_.find(index); load != carried_.end() && load->second > carry_limit(node))
-        audit.faults.push_back(fmt::format("node {}: it carries {}", node.id, describe_carry(node, load->second)));
       for (const Plant::Port& port : plant_.ports(index)) {
         const Queues::Fill fill = queues.fill(port.out);
         if (const auto limit = queues.limit_passed(port.out, fill)) {
@@ -150,7 +158,7 @@ class SteadyLoads {
   const Plant& plant_;
   Levels levels_;
   std::vector<std::string_view> ids_;  // of the chains in the levels, whose keys count from 1
-  CarryLoads carried_;
+  AgentLoads carried_;
 };
 
 // Whether the second of these grants flows beside the first for good, and is not about to replace it or be replaced.
@@ -197,7 +205,7 @@ void check_memory(const Plant& plant, std::span<const Grant* const> grants, Audi
 
 }  // namespace
 
-Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
+Audit audit(const Plant& plant, std::span<const ChainPtr> chains, const Machines& machines) {
   Audit audit;
   absl::flat_hash_set<std::string_view> ids;
   std::vector<const Grant*> legal;
@@ -227,7 +235,7 @@ Audit audit(const Plant& plant, std::span<const ChainPtr> chains) {
   }
   check_capacity(plant, legal, audit);
   check_memory(plant, legal, audit);
-  steady.check(audit);
+  steady.check(machines, audit);
   return audit;
 }
 

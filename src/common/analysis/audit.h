@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/chain.h"
+#include "model/machine.h"
 
 namespace hollowmere::analysis {
 
@@ -22,7 +23,8 @@ struct Audit {
 };
 
 // Checks a whole ledger: every path is legal, every grant proves its deadline, no slot is overbooked whichever one
-// part fails, and each protected chain survives those failures or says that it does not.
-Audit audit(const Plant& plant, std::span<const ChainPtr> chains);
+// part fails, each protected chain survives those failures or says that it does not, and each agent has time for its
+// real frames.
+Audit audit(const Plant& plant, std::span<const ChainPtr> chains, const Machines& machines = {});
 
 }  // namespace hollowmere::analysis

@@ -60,11 +60,13 @@ std::string read_system_file(const fs::path& path) {
   return text.str();
 }
 
-std::size_t usable_cores() {
+double usable_core_time() {
   cpu_set_t allowed;
   const int cores = sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
-  return static_cast<std::size_t>(std::clamp<double>(std::floor(core_quota()), 1, cores));
+  return std::min<double>(core_quota(), cores);
 }
+
+std::size_t usable_cores() { return static_cast<std::size_t>(std::max(usable_core_time(), 1.0)); }
 
 double core_quota() { return least_limit(cpu_quota); }
 

@@ -14,6 +14,8 @@ std::string read_system_file(const std::filesystem::path& path);
 
 // At least 1.
 std::size_t usable_cores();
+// How many cores' time it can use, which under a quota may be a fraction.
+double usable_core_time();
 // How many cores' time its control groups allow it. Huge if they set no quota.
 double core_quota();
 double usable_bytes();

@@ -11,6 +11,7 @@
 #include "format/document.h"
 #include "format/fields.h"
 #include "model/chain.h"
+#include "model/machine.h"
 #include "model/scenario.h"
 
 namespace hollowmere::format {
@@ -38,15 +39,16 @@ std::vector<std::string> read_labels(const Field& field);
 std::vector<Event> parse_scenario(std::string_view text, const Plant& plant, std::string_view path = {});
 // Given `unreadable`, a status that does not fit the plant is noted there and left out, instead of ending the read.
 // A chain that is over and holds nothing is always left out if it does not fit: its nodes may have been removed since.
+// `machines` gets those of a cluster's agents.
 std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant,
-                                   std::vector<std::string>* unreadable = nullptr);
+                                   std::vector<std::string>* unreadable = nullptr, Machines* machines = nullptr);
 
 // These name the file, and the line where there is one.
 // `remarks` gets a line for each sheet that has columns of the user's own.
 PlantPtr load_plant(const std::string& path, std::vector<std::string>* remarks = nullptr);
 std::vector<Event> load_scenario(const std::string& path, const Plant& plant);
 std::vector<ChainPtr> load_ledger(const std::string& path, const Plant& plant,
-                                  std::vector<std::string>* unreadable = nullptr);
+                                  std::vector<std::string>* unreadable = nullptr, Machines* machines = nullptr);
 
 // floor(mbps * slot_us / 8 * reservable), taking both factors as the decimals that they are written as.
 // Both are at least 0; mbps is at most 1e9 and reservable at most 1.

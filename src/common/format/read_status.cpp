@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "base/sorted.h"
 #include "format/listed_grants.h"
+#include "format/machines.h"
 #include "format/read.h"
 #include "format/read_network.h"
 #include "format/text.h"
@@ -299,7 +300,8 @@ Chain read_status(const Field& field, const Plant& plant) {
 
 Chain read_status(const boost::json::value& value, const Plant& plant) { return read_status(Field(value), plant); }
 
-std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant, std::vector<std::string>* unreadable) {
+std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant, std::vector<std::string>* unreadable,
+                                   Machines* machines) {
   const boost::json::value unread;  // stands for the root in the paths of errors
   const Field root(unread);
   const Field list(unread, root, "chains");
@@ -316,11 +318,15 @@ std::vector<ChainPtr> parse_ledger(std::string_view text, const Plant& plant, st
     }
   });
   CHECK(Fields(Field(rest)).get("chains").items().empty());
+  const Fields whole{Field(rest)};
+  if (const auto agents = whole.find("agents"); agents && machines != nullptr)
+    *machines = read_machines(*agents, plant);
   return chains;
 }
 
-std::vector<ChainPtr> load_ledger(const std::string& path, const Plant& plant, std::vector<std::string>* unreadable) {
-  return naming(path, [&] { return parse_ledger(read_text(path), plant, unreadable); });
+std::vector<ChainPtr> load_ledger(const std::string& path, const Plant& plant, std::vector<std::string>* unreadable,
+                                  Machines* machines) {
+  return naming(path, [&] { return parse_ledger(read_text(path), plant, unreadable, machines); });
 }
 
 }  // namespace hollowmere::format

@@ -1,6 +1,6 @@
 #pragma once
 
-// The users' programs that are attached to the agents, and ready to be called.
+// What the agents offer attached chains: the users' programs that are ready to be called, and their own machines.
 
 #include <cstdint>
 #include <memory>
@@ -15,6 +15,7 @@
 #include "base/tags.h"
 #include "model/grant.h"
 #include "model/health.h"
+#include "model/machine.h"
 
 namespace hollowmere {
 
@@ -128,6 +129,7 @@ struct AttachedPrograms {
   std::vector<AttachedProgram> all;  // by key; one that has gone stays for a while
   bool assumed = false;              // there are no agents, so every program counts as ready on every node
   std::vector<Suspect> suspects;     // by key
+  Machines machines;
 
   // Null if it is not known there. Of a hosted device it gives the one on that host, or else the best on any.
   [[nodiscard]] const AttachedProgram* find(NodeIndex node, ProgramRole role, ProgramKey program,
@@ -157,7 +159,7 @@ struct AttachedPrograms {
   void set(const AttachedProgram& program);
   void set_suspect(const Suspect& suspect);
 
-  TAGS(all = 1, assumed = 2, suspects = 3);
+  TAGS(all = 1, assumed = 2, suspects = 3, machines = 50);
 };
 
 using AttachedProgramsPtr = std::shared_ptr<const AttachedPrograms>;

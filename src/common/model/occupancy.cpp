@@ -77,9 +77,9 @@ void Occupancy::set_plant(PlantPtr plant) {
   levels_ = std::make_unique<Levels>(*plant);
   levels_in_use_.reset();
   extend_plant(std::move(plant));
-  carry_loads_.clear();
+  agent_loads_ = {};
   for (const auto& [chain, booked] : by_chain_) {
-    add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
+    agent_loads_.add(*plant_, pointers_to(booked), 1);
     if (plant_->has_segments()) levels_->set(chain, flows_of(*plant_, pointers_to(booked)));
   }
   levels_->settle();
@@ -114,8 +114,8 @@ bool Occupancy::book(const GrantPtr& grant) {
     within = fill == Fill::within;
     booked.push_back(grant);
     if (grant->attached || plant_->has_segments()) {
-      add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
-      add_carry_loads(*plant_, pointers_to(std::span(booked).first(booked.size() - 1)), -1, carry_loads_);
+      agent_loads_.add(*plant_, pointers_to(booked), 1);
+      agent_loads_.add(*plant_, pointers_to(std::span(booked).first(booked.size() - 1)), -1);
       set_flows(*grant, booked);
       if (rechecks_ && plant_->has_segments() && !is_within(*grant)) levels_->recheck();
       within = within && is_within(*grant);
@@ -159,10 +159,10 @@ void Occupancy::release(const Grant& grant) {
   CHECK(own != booked.end());
   const std::vector<Draw> before = present_draws(grant.chain, booked);
   const std::vector<TakenSeat> seated = grant.seats.empty() ? std::vector<TakenSeat>() : seats_of(booked);
-  if (grant.attached) add_carry_loads(*plant_, pointers_to(booked), -1, carry_loads_);
+  if (grant.attached) agent_loads_.add(*plant_, pointers_to(booked), -1);
   const GrantPtr kept_alive = std::move(*own);
   booked.erase(own);
-  if (grant.attached) add_carry_loads(*plant_, pointers_to(booked), 1, carry_loads_);
+  if (grant.attached) agent_loads_.add(*plant_, pointers_to(booked), 1);
   set_flows(grant, booked);
   if (!grant.seats.empty()) change_seats(seated, seats_of(booked));
   add_beside(grant, booked, -1);
@@ -242,7 +242,8 @@ bool Occupancy::is_within(const Grant& grant) const {
 }
 
 bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
-  if (!grant.payloads.empty() && overloaded_end(*plant_, carry_loads_, hop.resource)) return true;
+  // A grant that release 0.4.0 stored adds its work, but is never said to overload an agent.
+  if (!grant.payloads.empty() && agent_loads_.past_carry_mbps(*plant_, hop.resource)) return true;
   if (hop.is_paced()) return levels_->is_overbooked(hop.resource);
   const Row& row = rows_[hop.resource];
   bool is_over = false;
@@ -259,10 +260,9 @@ bool Occupancy::is_overbooked(const Grant& grant, const Hop& hop) const {
 std::optional<std::string> Occupancy::overbooking_of(const Grant& grant) const {
   for (const Hop& hop : grant.hops) {
     if (!is_overbooked(grant, hop)) continue;
-    if (const std::optional<NodeIndex> agent = overloaded_agent(*plant_, carry_loads_, grant)) {
-      const Node& node = plant_->nodes()[*agent];
-      return fmt::format("{} would carry {}", node.id, describe_carry(node, carry_loads_.at(*agent)));
-    }
+    if (const auto overload =
+            grant.payloads.empty() ? std::nullopt : agent_loads_.past_carry_mbps(*plant_, hop.resource))
+      return overload->describe(*plant_, {});
     const std::string& id = plant_->part_id(part_of(hop.resource));
     if (const std::optional<Obstacle> obstacle = levels_->obstacle_after(hop.resource)) {
       return fmt::format("link {} would be overbooked: {}", plant_->part_id(part_of(obstacle->port)),
@@ -329,7 +329,7 @@ bool Occupancy::has_memory(NodeIndex node) const {
 
 bool Occupancy::is_overbooked(ResourceIndex resource) const {
   if (!is_link_resource(resource) && !has_memory(index_of_resource(resource))) return true;
-  if (levels_->is_overbooked(resource) || overloaded_end(*plant_, carry_loads_, resource)) return true;
+  if (levels_->is_overbooked(resource) || agent_loads_.past_carry_mbps(*plant_, resource)) return true;
   return std::ranges::any_of(row(resource), [&](std::int32_t amount) { return amount > rows_[resource].capacity; });
 }
 

@@ -67,7 +67,7 @@ class Occupancy {
   [[nodiscard]] Levels& levels() { return *levels_; }
   // A copy that follows the bookings from the first call on, and that the caller may add to. A new plant ends it.
   LevelsInUse& levels_in_use();
-  [[nodiscard]] const CarryLoads& carry_loads() const { return carry_loads_; }
+  [[nodiscard]] const AgentLoads& agent_loads() const { return agent_loads_; }
   // Valid until the next change.
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const;
   // In no order, but each chain's as they were booked.
@@ -78,6 +78,14 @@ class Occupancy {
   // Whether each call of a booked grant finds a process of its own.
   [[nodiscard]] bool has_processes(const Grant& grant, const AttachedPrograms& attached) const {
     return !grant.attached || finds_processes(grant, attached);
+  }
+  // Whether an agent on a booked grant's path has more work than processor time.
+  [[nodiscard]] bool lacks_time(const Grant& grant, const Machines& machines) const {
+    return grant.attached && agent_loads_.short_of_time(*plant_, grant, machines);
+  }
+  // A new grant needs processes and time. Both can be lost later, so book() asks for neither.
+  [[nodiscard]] bool is_served(const Grant& grant, const AttachedPrograms& attached) const {
+    return has_processes(grant, attached) && !lacks_time(grant, attached.machines);
   }
 
  private:
@@ -117,7 +125,7 @@ class Occupancy {
   std::unique_ptr<Levels> levels_;
   std::unique_ptr<LevelsInUse> levels_in_use_;
   bool rechecks_ = true;
-  CarryLoads carry_loads_;
+  AgentLoads agent_loads_;
   // For each program on a node, the attached chains that call it, with the number of their uses of it.
   absl::flat_hash_map<std::pair<NodeIndex, ProgramKey>, absl::flat_hash_map<ChainKey, std::int32_t>> callers_;
 };

@@ -46,7 +46,7 @@ constexpr auto kKinds = []<class... Message>(const std::variant<Message...>* /*o
 }(static_cast<const ToController*>(nullptr));
 
 bool is_in_range(const Hello& hello) {
-  return hello.address.size() <= kLongestAddress &&
+  return hello.address.size() <= kLongestAddress && (!hello.machine || hello.machine->is_plausible()) &&
          std::ranges::all_of(hello.nodes, [](const std::string& name) { return name.size() <= kLongestName; });
 }
 

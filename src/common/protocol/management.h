@@ -14,6 +14,7 @@
 #include "model/chain.h"
 #include "model/delivery.h"
 #include "model/feature_version.h"
+#include "model/machine.h"
 #include "protocol/clock.h"
 #include "protocol/hosts.h"
 #include "protocol/link_report.h"
@@ -34,7 +35,8 @@ struct Hello {
   std::uint64_t boot = 0;             // random for each start of the process
   std::uint32_t feature_version = 0;  // the highest that it supports
   std::optional<TimeMark> time_mark;  // that an earlier process has left
-  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9, time_mark = 40);
+  std::optional<Machine> machine;     // as it has timed itself
+  TAGS(version = 1, nodes = 2, address = 3, boot = 4, feature_version = 9, time_mark = 40, machine = 50);
 };
 
 // Sent at a fixed pace, and at once when a link's state changes or its silence reaches the age of a verdict. One that

@@ -211,7 +211,8 @@ void judge_timings(std::vector<Problem>& problems, const controller::Reply& repl
   problems.insert(problems.end(), {stages, nodes, links});
 }
 
-void judge_agents(std::vector<Problem>& problems, const controller::Cluster& cluster, const Plant& plant) {
+void judge_agents(std::vector<Problem>& problems, const controller::Cluster& cluster, const Plant& plant,
+                  const Census& census) {
   Problem overloaded{"node", "overloaded", true, "with an overloaded agent, which drops some chains' frames"};
   for (const protocol::TimingsPtr& timings : cluster.timings) {
     if (!timings->is_overloaded) continue;
@@ -219,7 +220,11 @@ void judge_agents(std::vector<Problem>& problems, const controller::Cluster& clu
       if (plant.has_part(node_part(node))) overloaded.add(plant.nodes()[node].id);
     }
   }
-  problems.push_back(std::move(overloaded));
+  Problem overbooked{"node", "overbooked", false, "whose agent is booked for more than it has timed itself to carry"};
+  for (const auto& [node, use] : census.agent_uses) {
+    if (!use.fits()) overbooked.add(plant.nodes()[node].id);
+  }
+  problems.insert(problems.end(), {overloaded, overbooked});
 }
 
 std::function<bool(const Chain&)> is_on_draining_part(const ledger::Tables& tables) {
@@ -347,7 +352,7 @@ std::vector<Problem> find_problems(const controller::Reply& reply, const Census&
     judge_programs(problems, *reply.view, census.of_note);
     judge_set_times(problems, *reply.view, census, reply.cluster->plant_us);
     judge_timings(problems, reply, census);
-    judge_agents(problems, *reply.cluster, *reply.view->plant);
+    judge_agents(problems, *reply.cluster, *reply.view->plant, census);
   }
   std::ranges::stable_partition(problems, &Problem::urgent);
   return problems;

@@ -10,6 +10,9 @@ namespace hollowmere::api {
 
 void Censuses::Books::count(const Chain& chain, int sign) {
   counts.by_state[static_cast<std::size_t>(chain.state)] += sign;
+  absl::InlinedVector<const Grant*, 8> grants;
+  for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
+  agent_loads.add(*std::get<PlantPtr>(setting), grants, sign);
   if (is_protected_but_on_host(*std::get<PlantPtr>(setting), chain)) {
     counts.protected_but_on_host += sign;
     return;
@@ -44,6 +47,11 @@ Census Censuses::of(const ledger::Tables& tables) {
   Census census = books_.counts;
   census.now_us = tables.time_us;
   for (const std::size_t place : books_.of_note) census.of_note.push_back(books_.seen[place]);
+  const Machines& machines = tables.programs->machines;
+  for (const NodeIndex node : books_.agent_loads.nodes()) {
+    if (const auto [use, is_new] = census.agent_uses.try_emplace(machines.agent_of(node)); is_new)
+      use->second = books_.agent_loads.use_at(node, machines);
+  }
   return census;
 }
 

@@ -2,12 +2,14 @@
 
 #include <absl/container/btree_set.h>
 #include <array>
+#include <map>
 #include <mutex>
 #include <string>
 #include <tuple>
 #include <vector>
 
 #include "ledger/tables.h"
+#include "model/carry.h"
 
 namespace hollowmere::api {
 
@@ -19,6 +21,7 @@ struct Census {
   std::vector<ChainPtr> of_note;          // all that are attached, are in a change or may fall short, and maybe others
   Micros now_us = 0;                      // plant time, which may be later than that of the ledger's last entry
   std::vector<std::string> too_old;  // as in api/ages.h; only census_of fills it in, since the ledger does not know
+  std::map<NodeIndex, AgentUse> agent_uses;  // of the agents that have real frames, by Machines::agent_of
 
   [[nodiscard]] std::size_t count(State state) const { return by_state[static_cast<std::size_t>(state)]; }
 };
@@ -39,6 +42,7 @@ class Censuses {
     std::vector<ChainPtr> seen;  // as in the ledger's table
     absl::btree_set<std::size_t> of_note;
     Census counts;
+    AgentLoads agent_loads;
 
     void count(const Chain& chain, int sign);
   };

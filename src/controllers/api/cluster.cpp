@@ -14,6 +14,7 @@
 #include "api/routes.h"
 #include "api/survey.h"
 #include "api/timed.h"
+#include "format/machines.h"
 #include "model/hosted.h"
 
 namespace hollowmere::api {
@@ -30,6 +31,7 @@ bool all_nodes_answer(const ledger::Tables& tables) {
 
 struct AgentRow {
   std::size_t nodes = 0;
+  NodeIndex own_node = 0;           // any that it was started for
   std::vector<std::string> serves;  // the ids of those that it was started for
   std::optional<replica::Member> controller;
   Condition worst = Condition::healthy;
@@ -44,6 +46,7 @@ std::map<NodeIndex, AgentRow> agent_rows(const Cluster& cluster, const ledger::T
     AgentRow*& row = by_address[tables.addresses[node]];
     if (row == nullptr) row = &rows[node];
     ++row->nodes;
+    row->own_node = tables.plant->home(node);
     if (has_own_agent(*tables.plant, node)) row->serves.push_back(tables.plant->nodes()[node].id);
     row->worst = std::max(row->worst, tables.health[node_part(node)].condition);
   }
@@ -67,7 +70,8 @@ std::vector<std::string> unwatched_devices(const ledger::Tables& tables) {
   return ids;
 }
 
-void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables) {
+void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables, const Census& census) {
+  const Machines& machines = tables.programs->machines;
   out.objects("agents", agent_rows(cluster, tables), [&](Object& agent, const auto& entry) {
     const auto& [node, row] = entry;
     agent.add("node", tables.plant->nodes()[node].id)
@@ -75,6 +79,9 @@ void add_lists(Object& out, const Cluster& cluster, const ledger::Tables& tables
         .list("serves", row.serves)
         .add("controller", row.controller)
         .add("health", name_of(row.controller ? row.worst : std::max(row.worst, Condition::unreachable)));
+    if (machines.find(row.own_node) != nullptr) format::write_machine(agent.key("machine"), machines.of(row.own_node));
+    if (const auto use = census.agent_uses.find(machines.agent_of(row.own_node)); use != census.agent_uses.end())
+      agent.add("booked", rounded(use->second.share)).add("booked_on", name_of(use->second.threads));
   });
   out.objects("parts", parts_of_note(tables), [&](Object& entry, PartIndex part) {
     add_part(entry, tables, part);
@@ -187,7 +194,7 @@ void get_cluster(Call& call) {
   call.ask(controller::ReadCluster{}, [](Call& call, controller::Reply& reply) {
     call.answer(json([&](Object& out) {
       add_cluster_summary(out, reply, call.context);
-      if (reply.view) return add_lists(out, *reply.cluster, *reply.view);
+      if (reply.view) return add_lists(out, *reply.cluster, *reply.view, call.context.surveys.census(*reply.view));
       out.key("agents") += "[]";
       out.key("parts") += "[]";
       out.key("programs") += "[]";

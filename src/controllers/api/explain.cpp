@@ -18,6 +18,7 @@
 #include "format/write.h"
 #include "format/write_host_loss.h"
 #include "ledger/grants/roster.h"
+#include "model/carry.h"
 #include "model/graph.h"
 #include "model/passive.h"
 #include "model/protection.h"
@@ -248,6 +249,20 @@ void add_rate(Object& out, const Plant& plant, const Spec& spec) {
   if (const std::string waste = analysis::waste_of_rate(plant.timing(), spec); !waste.empty()) out.add("advice", waste);
 }
 
+void add_agents(Object& out, const ledger::Tables& tables, const Chain& chain) {
+  std::vector<const Grant*> grants;
+  for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
+  AgentLoads loads;
+  loads.add(*tables.plant, grants, 1);
+  const Machines& machines = tables.programs->machines;
+  std::set<NodeIndex> agents;
+  for (const NodeIndex node : loads.nodes()) agents.insert(machines.agent_of(node));
+  out.objects("agents", agents, [&](Object& entry, NodeIndex node) {
+    const AgentUse use = loads.use_at(node, machines);
+    entry.add("node", tables.plant->nodes()[node].id).add("booked", use.share).add("booked_on", name_of(use.threads));
+  });
+}
+
 void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
   const Plant& plant = around.plant;
   const Spec& spec = *chain.spec;
@@ -284,6 +299,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
     const bool is_second = holding.twin != 0 && holding.twin == grants.front().id;
     entry.add("role", !is_second ? "first" : holding.spec->standby ? "standby" : "second_copy");
   });
+  if (spec.attached) add_agents(out, around.tables, chain);
   if (spec.protection == Protection::none && chain.exposed.empty()) return;
   out.objects("fallbacks", fallbacks,
               [&](Object& entry, const Holding& holding) { add_fallback(entry, around, chain, holding); });

@@ -12,6 +12,7 @@
 #include "api/routes.h"
 #include "api/survey.h"
 #include "base/error.h"
+#include "format/machines.h"
 #include "format/selector.h"
 #include "format/write.h"
 #include "model/graph.h"
@@ -169,8 +170,11 @@ void list_chains(Call& call) {
 void get_ledger(Call& call) {
   call.with_ledger([](Call& call, const ledger::View& view) {
     const RollPtr roll = roll_of(*view);
+    const auto add_head = [&](Object& out) {
+      format::write_machines(out.add("revision", roll->revision).key("agents"), view->programs->machines, *view->plant);
+    };
     call.answer_list(
-        {200, json([&](Object& out) { out.add("revision", roll->revision); })}, "chains", roll->chains.size(),
+        {200, json(add_head)}, "chains", roll->chains.size(),
         [roll](std::string& out, std::size_t index) { format::write_status(out, *roll->chains[index], *roll->plant); },
         roll->revision);
   });

@@ -255,6 +255,13 @@ void add_processes(Exposition& out, const AttachedPrograms& programs) {
   }
 }
 
+void add_agent_uses(Exposition& out, const Census& census) {
+  double fullest = 0;
+  for (const auto& [node, use] : census.agent_uses) fullest = std::max(fullest, use.share);
+  out.gauge("fullest_agent_ratio", "The booked share of the processor time that the fullest agent has for real frames.")
+      .sample(fullest);
+}
+
 Delivery at_all_sinks(const Delivery& chain) {
   Delivery all;
   for (const Delivery& sink : chain.sinks.value.empty() ? std::span(&chain, 1) : std::span(chain.sinks.value))
@@ -320,6 +327,7 @@ void get_metrics(Call& call) {
     if (reply.view) {
       add_chains(out, *reply.view, census);
       add_processes(out, *reply.view->programs);
+      add_agent_uses(out, census);
       const std::vector<Comparison> timings = compare_timings(reply, census);
       add_timings(out, timings);
       add_run_times_by_node(out, timings, *reply.view->plant);

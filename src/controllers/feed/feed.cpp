@@ -244,7 +244,7 @@ void Feed::admit(Session& session, const ledger::Tables& tables, PlantTime now) 
   if (was_replaced(session, tables)) return reject(session.id, "another agent has served its nodes meanwhile", true);
   session.follows_restore |=
       std::ranges::any_of(session.named, [&](NodeIndex node) { return tables.is_inherited(node); });
-  log_.propose({ledger::Register{session.named, session.hello.address, session.key}},
+  log_.propose({ledger::Register{session.named, session.hello.address, session.key, false, session.hello.machine}},
                [this, id = session.id, number = session.subscription->number](const ledger::CommitResult&) {
                  admitting_.emplace_back(id, number);
                });

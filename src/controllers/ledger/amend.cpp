@@ -26,6 +26,18 @@ Outcome confirm(Tables& tables, const Token& wanted) {
   return {};
 }
 
+void note_machine(Tables& tables, std::span<const NodeIndex> nodes, const Machine& timed) {
+  Machines machines = tables.programs->machines;
+  machines.hear(nodes, timed);
+  if (machines == tables.programs->machines) return;
+  AttachedPrograms programs = *tables.programs;
+  programs.machines = std::move(machines);
+  tables.programs = std::make_shared<const AttachedPrograms>(std::move(programs));
+  // It may have time for a chain that was refused, or that waits for a place.
+  ++tables.openings;
+  ++tables.reliefs;
+}
+
 }  // namespace
 
 Outcome amend(Tables& tables, const Chronicle& chronicle, const CreateToken& create) {
@@ -90,6 +102,7 @@ Outcome amend(Tables& tables, const Chronicle& /*chronicle*/, const Register& ag
     tables.addresses.edit(node) = agent.address;
     std::erase(tables.inherited, node);
   }
+  if (agent.machine) note_machine(tables, agent.nodes, *agent.machine);
   return {};
 }
 

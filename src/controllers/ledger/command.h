@@ -241,13 +241,14 @@ struct SetPlant {
   TAGS(edit = 7, plant_version = 2, proven_below = 3, ways_around = 4, proven_at = 5, ways_at = 6, may_interrupt = 20);
 };
 
-// Where an agent receives frames.
+// Where an agent receives frames, and what they cost it.
 struct Register {
   std::vector<NodeIndex> nodes;
   std::string address;
   ShortKey key = 0;          // of its certificate, if it has one
   bool is_only_key = false;  // for the nodes that have this address already
-  TAGS(nodes = 1, address = 2, key = 3, is_only_key = 4);
+  std::optional<Machine> machine;
+  TAGS(nodes = 1, address = 2, key = 3, is_only_key = 4, machine = 50);
 };
 
 // A refusal that was worked out on a view of the ledger. It is logged so that it becomes its key's first decision.

@@ -67,6 +67,8 @@ std::uint64_t fingerprint(const Tables& tables) {
   for (const Token& token : tables.access->tokens) hash.add(token.sha256, token.role);
   for (const RevokedKey& key : tables.access->revoked) hash.add(key.sha256);
   for (const AttachedProgram& one : tables.programs->all) hash.add(one.node, one.name, one.processes, one.condition);
+  for (const Machines::Entry& one : tables.programs->machines.entries)
+    hash.add(one.node, one.agent, one.machine.millicores, one.machine.turn_ns, one.machine.byte_in_ps);
   return hash.take();
 }
 

@@ -317,7 +317,7 @@ std::vector<ChainPtr> Ledger::chains_on(const std::vector<PartIndex>& parts) con
 bool Ledger::book_all(const std::vector<GrantPtr>& grants) {
   bool fits = true;
   for (const GrantPtr& grant : grants)
-    fits &= occupancy_.book(grant) && occupancy_.has_processes(*grant, *tables_.programs);
+    fits &= occupancy_.book(grant) && occupancy_.is_served(*grant, *tables_.programs);
   if (!fits) {
     for (const GrantPtr& grant : grants) occupancy_.release(*grant);
   }

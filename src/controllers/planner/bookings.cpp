@@ -107,8 +107,7 @@ bool Bookings::book(const GrantPtr& grant) {
   const bool is_metered = !grant->is_fallback();
   const bool together = is_metered && !is_independent(*grant, booked_for(grant->chain), 0);
   if (together) meter(booked_for(grant->chain), -1);
-  const bool fits =
-      occupancy_.book(grant) && occupancy_.has_processes(*grant, *attached_) && attached_->can_run(*grant);
+  const bool fits = occupancy_.book(grant) && occupancy_.is_served(*grant, *attached_) && attached_->can_run(*grant);
   if (is_metered) meter(together ? booked_for(grant->chain) : std::span(&grant, 1), 1);
   count(*grant, 1);
   return fits;

@@ -82,8 +82,8 @@ class Diagnosis {
     return Refusal{.reason = alone.grant ? Reason::no_room : Reason::impossible,
                    .message = (alone.grant ? "there is no room now: " : "even on an empty plant, ") +
                               search_.carry().describe(*overload),
-                   .part = node_part(overload->agent),
-                   .field = "carry_mbps"};
+                   .part = node_part(overload->node),
+                   .field = overload->bits ? "carry_mbps" : "machine"};
   }
 
   // If a port of a segment held the search up. On an empty plant, that settles it only where nothing leads around.

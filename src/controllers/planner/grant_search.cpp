@@ -335,7 +335,7 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   bind_to_chain(grant, spec);
   if (!has_memory(grant)) return false;
   if (carry().matters() && bookings_.borrowing() == nullptr && carry().overload_by(grant, filter.empty)) {
-    carry().expect_loads_of(grant);
+    carry().expect_work_of(grant);
     return false;
   }
   if (const std::optional<Obstacle> obstacle = plant().has_segments() ? ports().obstacle_to(grant) : std::nullopt) {

@@ -493,9 +493,9 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
   }
   Refusal* refusal = std::get_if<Refusal>(&plan);
   // A fallback or a branch that finds no way does not say why.
-  if (const auto& overload = search().carry().last_overload(); refusal != nullptr && options.explain && overload &&
-                                                               refusal->field != "carry_mbps" &&
-                                                               (asks_for_protection(spec) || !is_line(spec)))
+  if (const auto& overload = search().carry().last_overload();
+      refusal != nullptr && options.explain && overload && refusal->field != "carry_mbps" &&
+      refusal->field != "machine" && (asks_for_protection(spec) || !is_line(spec)))
     refusal->message += "; on one way that was tried, " + search().carry().describe(*overload);
   if (refusal != nullptr && options.explain && refusal->reason != Reason::impossible)
     refusal->message += limits_of_programs(search().plant(), search().bookings().attached(), spec);

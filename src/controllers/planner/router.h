@@ -31,7 +31,7 @@ class Router {
   // Call this before the first search for a spec, and again if what it may use has changed.
   void begin_search() {
     precheck_outcome_.reset();
-    carry_.forget_loads();
+    carry_.forget_work();
   }
   // Whether a failed search has shown that there is no route, however slow.
   [[nodiscard]] bool has_ruled_out() const { return precheck_outcome_.value_or(false); }

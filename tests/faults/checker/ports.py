@@ -1,4 +1,4 @@
-"""The capacity rules of docs/switches.md for segments, and of docs/programs.md for what agents carry.
+"""The capacity rules of docs/switches.md for segments.
 
 Rates are in bytes a slot.
 """
@@ -248,39 +248,3 @@ class Ports:
         assert not self.faults()
         self._queue_faults(self._backlog_of_frames, levels := Counter())
         return [sum(levels[port, segment.queue] for port in segment.ports) for segment in self._segments]
-
-
-def _carried(plant, cabling, hop, size, period_us, instances):
-    """The Mbit/s that one message in each period costs an agent.
-
-    A frame rate has several instances in a period. Their runs follow one another, so together they cost one's speed.
-    """
-    mean, packets = Fraction(8 * (size + 32768), period_us), -(-size // (plant.get("mtu", 1500) - 154))
-    sender, *_, receiver = (cabling.nodes[node] for node in cabling.stops(hop))
-    if "links" not in hop or packets <= 1 or sender.get("host") or receiver.get("host"):
-        return mean
-    run_us, window_us = hop["runs"][0][1] * plant["slot_us"], sender.get("send_window_us", 250)
-    parcels = min(packets, -(-2 * run_us // window_us)) if window_us else packets
-    return max(mean, Fraction(8 * 32768, period_us) + Fraction(8 * (size + 2048 * parcels), run_us * instances))
-
-
-def overloaded_agents(plant, statuses):
-    cabling, mbps = Cabling(plant), Counter()
-    for status in statuses:
-        sent, listed = Counter(), Counter(grant.get("id") for grant in status["grants"] + fallbacks(status))
-        for grant in status["grants"] + fallbacks(status):
-            spec = spec_of(status, grant)
-            instances = listed[grant.get("id")] if "rate_hz" in spec else 1
-            for hop, _, message in specs.hops(grant) if spec.get("attached") else []:
-                if "node" not in hop:
-                    period_us, nodes = spec.get("period_us", plant["cycle_us"]), cabling.stops(hop)
-                    for end in (0, -1) if cabling.agent_of(nodes[0]) != cabling.agent_of(nodes[-1]) else ():
-                        key = (cabling.agent_of(nodes[end]), end, specs.links(hop)[end], message, period_us,
-                               grant["release_us"], hop["runs"][0][0], hop.get("pacer"))
-                        sent[key] = max(sent[key],
-                                        _carried(plant, cabling, hop, specs.size(spec, message), period_us, instances))
-        for (agent, *_), load in sent.items():
-            mbps[agent] += load
-    for agent, load in mbps.items():
-        if agent is not None and load > cabling.nodes[agent].get("carry_mbps", 2500):
-            yield f"the agent of {agent} carries {float(load):.0f} Mbit/s"

@@ -105,7 +105,9 @@ RefusalPtr harm_to_timed_change(const Ledger& ledger, const Wishes& wishes,
 absl::flat_hash_set<GrantPtr> grants_in_the_way(Occupancy& occupancy, const AttachedPrograms& programs,
                                                 const std::vector<GrantPtr>& grants, std::vector<GrantPtr> yielding) {
   absl::flat_hash_set<ResourceIndex> short_of_processes;
+  bool is_short_of_time = false;
   for (const GrantPtr& grant : grants) {
+    is_short_of_time |= occupancy.lacks_time(*grant, programs.machines);
     if (occupancy.has_processes(*grant, programs)) continue;
     for (const Hop& hop : grant->hops) {
       if (!is_link_resource(hop.resource)) short_of_processes.insert(hop.resource);
@@ -115,8 +117,11 @@ absl::flat_hash_set<GrantPtr> grants_in_the_way(Occupancy& occupancy, const Atta
   const auto is_contested = [&](const Hop& hop) {
     return short_of_processes.contains(hop.resource) || occupancy.is_overbooked(hop.resource);
   };
-  std::erase_if(yielding, [&](const GrantPtr& grant) { return std::ranges::none_of(grant->hops, is_contested); });
-  return crowded_out(occupancy, yielding, [&](const Grant& grant) { return occupancy.has_processes(grant, programs); });
+  std::erase_if(yielding, [&](const GrantPtr& grant) {
+    return std::ranges::none_of(grant->hops, is_contested) &&
+           !(is_short_of_time && occupancy.lacks_time(*grant, programs.machines));
+  });
+  return crowded_out(occupancy, yielding, [&](const Grant& grant) { return occupancy.is_served(grant, programs); });
 }
 
 }  // namespace
