@@ -153,9 +153,7 @@ class AgentProcess {
     for (const auto& [chain, is_shed] : report.sheddings) {
       if (is_shed) {
         log(Level::warning, "chain_shed",
-            {{"chain", chain},
-             {"cause", "this agent has more real frames than it can carry"},
-             {"lower", "carry_mbps"}});
+            {{"chain", chain}, {"cause", "this agent has more real frames than it can carry"}});
       } else {
         log(Level::info, "chain_carried_again", {{"chain", chain}});
       }
