@@ -16,6 +16,7 @@ struct player {
   struct hm_program program;
   uint64_t bytes;
   int64_t last;
+  struct camera* camera; /* if its pictures come as packets */
 };
 static struct note {
   int64_t at_us;
@@ -38,6 +39,7 @@ static void fill(uint64_t* words, size_t bytes, uint64_t next) {
   for (size_t i = 0; i < bytes / 8; ++i, next += STEP) words[i] = next;
   memcpy(words + bytes / 8, &next, bytes % 8);
 }
+#include "camera.h"
 static int is_intact(const uint64_t* words, size_t bytes, uint64_t next) {
   uint64_t wrong = 0;
   for (size_t i = 0; i < bytes / 8; ++i, next += STEP) wrong |= words[i] ^ next;
@@ -46,7 +48,12 @@ static int is_intact(const uint64_t* words, size_t bytes, uint64_t next) {
 static void play(struct player* self, const struct hm_turn turn) {
   struct answer answer = {0};
   if (role == HM_SOURCE) {
-    fill(turn.output, self->bytes, seed_of(&turn));
+    if (!self->camera) {
+      fill(turn.output, self->bytes, seed_of(&turn));
+    } else if (!take_picture(self->camera, turn.output,
+                             (struct trigger){seed_of(&turn), self->bytes, turn.pace_kbps})) {
+      return hm_fail(&self->program);
+    }
     return hm_done(&self->program, self->bytes);
   }
   if (role == HM_STAGE) {
@@ -103,6 +110,7 @@ int main(int argc, char** argv) {
     const char* name = strtok(argv[4 + i], ":");
     players[i].bytes = atol(strtok(NULL, ":"));
     hm_open(&players[i].program, role, argv[2], name, NULL);
+    if (role == HM_SOURCE && getenv("CAMERA_CORES")) players[i].camera = open_camera();
   }
   pthread_t thread;
   for (long i = 0; i < threads; ++i)

@@ -5,6 +5,7 @@ Run it from a checkout's root, after `make`. It needs `cc`. Any `--net` but loop
 
 --path paced   Cameras of 0.2 to 25 MB on PCs with agents, across a passive switch to a stage, and on to a PLC's agent.
 --path hosted  The same cameras run no agent. Their programs are on the server, and write each frame from nothing.
+--path camera  As hosted, but each of those programs receives its frames as paced UDP packets, over loopback.
 --path small   Chains of 200 B to 8 kB every 4 to 10 ms, from PCs to a stage and back, within 20 ms.
 --path vplc    The same chains of a hosted device, so that the server's agent has their sources, stages and sinks.
 
@@ -211,7 +212,7 @@ def summed(players: list[Child], from_us: int, to_us: int) -> Sums:
 
 def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) -> bool:
     own = sorted(os.sched_getaffinity(0))
-    split = args.server_cores or max(1, len(own) - 1 if args.hosted else len(own) * 3 // 7)
+    split = args.server_cores or max(1, len(own) * 5 // 8 if args.path == "camera" else len(own) - 1 if args.hosted else len(own) * 3 // 7)
     others = own[split:] or own
     wanted = math.ceil((args.chains or args.gbps * 385) / 100 if args.small else args.gbps / 4)
     chains = chains_for(args, [f"pc{number}" for number in range(args.senders or max(1, min(wanted, len(others))))])
@@ -223,6 +224,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     cores = {"switch": others, **{name: own[:split] if name == "server" else others for name in machines}}
     bed = Bed(args, folder, cores, ends)
     agents = bed.up(plant, machines)
+    if args.path == "camera":
+        bed.env["CAMERA_CORES"] = ",".join(map(str, others))
 
     def attach(role: str, node: str, threads: int, names: list[str]) -> Child:
         in_python = args.sdk == "python" and role != "probe"
@@ -310,7 +313,7 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--gbps", type=float, default=25, help="the frames' bytes that are offered [25]")
-    parser.add_argument("--path", choices=["paced", "hosted", "small", "vplc"], default="paced")
+    parser.add_argument("--path", choices=["paced", "hosted", "camera", "small", "vplc"], default="paced")
     parser.add_argument("--seconds", type=int, default=20, choices=range(1, 601), metavar="1..600")
     parser.add_argument("--net", choices=["loopback", "bridge", "packets"], default="loopback")
     parser.add_argument("--sdk", choices=["c", "python"], default="c", help="of the programs")
@@ -329,7 +332,7 @@ def main() -> None:
                         help="a shell command to run meanwhile, such as a profiler. It gets PID_SERVER and PID_PC0")
     parser.add_argument("--logs", help="a folder to copy the logs to")
     args = parser.parse_args()
-    args.small, args.hosted = args.path in ("small", "vplc"), args.path in ("hosted", "vplc")
+    args.small, args.hosted = args.path in ("small", "vplc"), args.path in ("hosted", "camera", "vplc")
     if not os.access(BIN, os.X_OK):
         give_up(f"there is no {BIN}: run this from a checkout's root, after `make`")
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

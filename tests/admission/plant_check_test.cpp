@@ -222,7 +222,7 @@ TEST(CarriedPackets, N1509AMessageThatItsHeadersMakeTwoPacketsCountsAsTwo) {
   const Bench bench(two_lines());
   const GrantPtr grant = bench.grants_for(small_real_message("c")).at(0);
   const auto exceeds_its_mean = [&](std::int64_t bytes) {
-    return carry_load(bench.ledger.plant(), *grant, 0, bytes) > carry_load(bytes, grant->period_us);
+    return work_of_message(bench.ledger.plant(), *grant, 0, bytes, true).bits > carry_bits(bytes, grant->period_us);
   };
   EXPECT_FALSE(exceeds_its_mean(1'346));
   EXPECT_TRUE(exceeds_its_mean(1'347));

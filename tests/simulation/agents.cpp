@@ -75,7 +75,7 @@ static hollowmere::Machine timed_machine(World& world, const std::string& node) 
   hollowmere::Machine machine = default_machine();
   machine.kind = kind;
   machine.millicores = static_cast<std::int32_t>(500 << kind % 5);
-  machine.turn_ns = static_cast<std::int32_t>(10'000 << kind / 5 % 5);
+  machine.turn_ns = static_cast<std::int32_t>(20'000 << kind / 5 % 5);
   Chance noise = world.chance_for("timing", node);
   for (const auto [name, cost] : kMachineCosts)
     machine.*cost += machine.*cost / 100 * static_cast<std::int32_t>(noise.below(100));

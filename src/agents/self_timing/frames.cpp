@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kChains = 4;
+constexpr int kChains = 8;
 constexpr std::int32_t kBytes = 200;
 constexpr std::int32_t kSlotUs = 100;
 constexpr std::int32_t kPeriodUs = 10'000;
@@ -49,7 +49,7 @@ protocol::Install install_of(int number) {
                   .deadline_us = kPeriodUs,
                   .bytes = kBytes,
                   .period_us = kPeriodUs,
-                  .stages = {{.wcet_us = kSlotUs, .out_bytes = kBytes, .program = "stage"}},
+                  .stages = {{.wcet_us = kSlotUs, .out_bytes = kBytes, .program = "0"}},
                   .attached = true};
   Grant grant{.period_us = kPeriodUs,
               .hops = {{link_resource(0, false), {{0, 1, 1'000}}},
@@ -99,6 +99,7 @@ class Station final : private carrier::Host, private carrier::Network {
     while (carrier_.step(now_)) {
     }
     carrier_.flush();
+    programs_.flush();
     carrier_.report() = {};
     return has_sent_ || has_news();
   }
@@ -148,15 +149,12 @@ class Trial {
     } else {
       device.obey(slice_of(std::array{kDevice, kServer}, {}));
     }
-    start_program(server_folder, HM_STAGE, "server", "stage");
-    for (int number = 0; number < kChains; ++number) {
-      for (const hm_role role : {HM_SOURCE, HM_SINK})
-        start_program(device_folder, role, "device", std::to_string(number));
-    }
+    start_programs(server_folder, {HM_STAGE}, "server", 1);
+    start_programs(device_folder, {HM_SOURCE, HM_SINK}, "device", kChains);
     // Connections are accepted at a limited pace.
     settle([&] {
       now_ += kPeriodUs;
-      return device.attached() + (is_apart ? server.attached() : 0) < programs_.size();
+      return device.attached() + (is_apart ? server.attached() : 0) < 1 + 2 * kChains;
     });
     for (Station& station : stations_) station.obey(carrier::SetClock{.serving = true});
     for (int number = 0; number < kChains; ++number) {
@@ -178,24 +176,33 @@ class Trial {
     run_period();
     in_rounds([&] {
       const int before = results_;
-      const double took_ns = nanoseconds_for([this] { run_period(); });
-      if (results_ - before == kChains) best_ns = std::min(best_ns, took_ns / kChains);
+      worked_ns_ = 0;
+      run_period();
+      if (results_ - before == kChains) best_ns = std::min(best_ns, worked_ns_ / kChains);
     });
     if (std::isinf(best_ns)) throw std::runtime_error("its own frames do not come");
     return best_ns;
   }
 
  private:
-  void start_program(const fs::path& folder, hm_role role, const char* node, const std::string& name) {
+  // One thread serves them all. They are named by their numbers.
+  void start_programs(const fs::path& folder, std::vector<hm_role> roles, const char* node, int count) {
     programs_.emplace_back([=, this](const std::stop_token& stop) {
-      const auto program = std::make_unique<hm_program>();
-      hm_open(program.get(), role, node, name.c_str(), folder.c_str());
-      for (hm_turn turn; !stop.stop_requested();) {
-        if (hm_next(program.get(), &turn, 2) == 0) continue;
-        if (role == HM_SINK && turn.cause == HM_OK) ++results_;
-        hm_done(program.get(), turn.output_capacity);
+      std::deque<hm_program> members;
+      hm_group group{};
+      for (int number = 0; number < count; ++number) {
+        for (const hm_role role : roles) {
+          hm_open(&members.emplace_back(), role, node, std::to_string(number).c_str(), folder.c_str());
+          hm_group_add(&group, &members.back());
+        }
       }
-      hm_close(program.get());
+      for (hm_turn turn; !stop.stop_requested();) {
+        hm_program* program = hm_group_next(&group, &turn, 1);
+        if (program == nullptr) continue;
+        if (turn.output_capacity == 0 && turn.cause == HM_OK) ++results_;
+        hm_done(program, turn.output_capacity);
+      }
+      hm_group_close(&group);
     });
   }
 
@@ -210,8 +217,10 @@ class Trial {
       if (monotonic_now() > give_up) throw std::runtime_error("its own programs do not answer");
       has_more |= std::ranges::any_of(stations_, &Station::has_news);
       poll(watched.data(), watched.size(), std::exchange(has_more, false) ? 0 : 10);
-      for (std::size_t at = 0; at < stations_.size(); ++at)
-        has_more |= stations_[at].work(watched[2 * at].revents != 0, watched[2 * at + 1].revents != 0);
+      worked_ns_ += nanoseconds_for([&] {
+        for (std::size_t at = 0; at < stations_.size(); ++at)
+          has_more |= stations_[at].work(watched[2 * at].revents != 0, watched[2 * at + 1].revents != 0);
+      });
     }
   }
 
@@ -227,6 +236,7 @@ class Trial {
   // Far ahead of the programs' clock, so that they find nothing overdue.
   Micros now_ = (monotonic_now() / kPeriodUs + 1'000'000) * kPeriodUs;
   std::deque<Station> stations_;
+  double worked_ns_ = 0;  // without the waits, which a thread at full load does not have
   std::atomic<int> results_ = 0;
   std::vector<std::jthread> programs_;
 };
