@@ -86,7 +86,7 @@ class Controllers : public ::testing::Test {
     if (const auto decision = outbox.decide ? outbox.decide() : Outbox::Decision();
         decision.entry && decision.term == term)
       commit(decision.entry);
-    for (auto& [to, bytes] : outbox.to_peers) {
+    for (auto& [to, bytes, is_bulk] : outbox.to_peers) {
       if (delaying && std::holds_alternative<Proposal>(decode<Envelope>(bytes).gossip)) {
         delayed.emplace_back(from, to, std::move(bytes));
       } else {
@@ -570,6 +570,27 @@ TEST_F(Controllers, ADryRunReservesNothing) {
     EXPECT_EQ(replies.at(request).results.at(0).status->grants.size(), 1U);
   }
   EXPECT_EQ(ledger().tables().revision, 0U);
+}
+
+TEST_F(Controllers, K25AFloodOfChangesIsFollowedByOneSnapshot) {
+  const auto snapshots = [&] { return members[2]->counters().snapshots_taken; };
+  for (int round = 0; round < 30; ++round) {
+    ask(0, Write{{ledger::Register{{kEdgeA}, std::string(100'000, static_cast<char>('a' + round % 2))}}});
+    pass(100 * kMillisecond);
+  }
+  EXPECT_EQ(snapshots(), 0);
+  pass(2'100 * kMillisecond);
+  EXPECT_EQ(snapshots(), 1);
+  put(0, "a");
+  pass(5 * kSecond);
+  EXPECT_EQ(snapshots(), 1);
+}
+
+TEST(BulkGossip, ProposalsAndPingsTravelApartFromWhatGrowsWithThePlant) {
+  for (const Gossip& small : {Gossip(Proposal{}), Gossip(health::Ping{}), Gossip(health::Pong{})})
+    EXPECT_FALSE(is_bulk(small));
+  for (const Gossip& large : {Gossip(health::Heard{}), Gossip(delivery::Pulled{}), Gossip(PlantNotice{})})
+    EXPECT_TRUE(is_bulk(large));
 }
 
 class ControllersOfManyAgents : public Controllers {

@@ -214,7 +214,7 @@ void Controllers::turn(Member member) {
   }
   host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
-  for (auto& [peer, bytes] : outbox.to_peers) {
+  for (auto& [peer, bytes, is_bulk] : outbox.to_peers) {
     group.carry(member, peer, [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {
       bytes_in_ += bytes->size();
       take_time_for(peer, bytes->size());

@@ -24,7 +24,7 @@ Rank rank_in(std::string_view greeting) { return static_cast<Rank>(greeting[kRan
 
 std::optional<Channel> channel_in(std::string_view greeting) {
   const auto channel = static_cast<Channel>(greeting[kChannelAt]);
-  if (!greeting.starts_with(kMagic) || channel > Channel::control) return std::nullopt;
+  if (!greeting.starts_with(kMagic) || channel > Channel::gossip) return std::nullopt;
   return channel;
 }
 

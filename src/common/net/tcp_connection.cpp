@@ -120,7 +120,7 @@ void TcpConnection::tune(Channel channel) {
   set(IPPROTO_TCP, kTcpRtoMinUs, kSendAgainAfterUs);
   set(IPPROTO_TCP, kTcpDelackMaxUs, kSendAgainAfterUs);
   // When this host's link is full, the log and the verdicts overtake the agents' tables and the clients' answers.
-  if (channel == Channel::replica || channel == Channel::control) set(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
+  if (channel != Channel::agent && channel != Channel::bulk) set(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
   // Without these, a host that lost power leaves its connections open for many minutes.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 1);

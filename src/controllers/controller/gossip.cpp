@@ -4,6 +4,12 @@
 
 namespace hollowmere::controller {
 
+bool is_bulk(const Gossip& gossip) {
+  if (const auto* message = std::get_if<health::PeerMessage>(&gossip))
+    return !std::holds_alternative<health::Ping>(*message) && !std::holds_alternative<health::Pong>(*message);
+  return std::holds_alternative<delivery::Message>(gossip) || std::holds_alternative<PlantNotice>(gossip);
+}
+
 std::optional<Envelope> read_envelope(std::string_view bytes) try {
   auto envelope = decode<Envelope>(bytes);
   if (auto* proposal = std::get_if<Proposal>(&envelope.gossip))

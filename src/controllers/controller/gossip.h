@@ -34,6 +34,9 @@ struct Envelope {
   TAGS(epoch = 1, gossip = 2);
 };
 
+// Whether its size grows with the plant. Proposals and pings must not wait behind such a message.
+bool is_bulk(const Gossip& gossip);
+
 // Nothing if the bytes cannot be decoded. Any thread may do this.
 std::optional<Envelope> read_envelope(std::string_view bytes);
 

@@ -28,6 +28,11 @@ struct Outbox {
     std::vector<ledger::Chore> chores;
   };
   using Decide = std::function<Decision()>;
+  struct ToPeer {
+    replica::Member to = 0;
+    std::string bytes;
+    bool is_bulk = false;  // as in controller/gossip.h
+  };
   struct Compact {
     replica::Index index = 0;
     ledger::View view;
@@ -35,10 +40,10 @@ struct Outbox {
 
   // If it is set, it must be run once, after those of the earlier outboxes. Any thread may do that.
   Decide decide;
-  bool hurry = false;                                             // for Replica::hurry: chains are out
-  std::vector<std::pair<replica::Member, std::string>> to_peers;  // may be lost, repeated or reordered
-  feed::Orders to_agents;                                         // for every feed::Outlet, in order
-  std::vector<std::vector<job_pool::Task>> tasks;                 // for each worker; may be empty
+  bool hurry = false;                              // for Replica::hurry: chains are out
+  std::vector<ToPeer> to_peers;                    // may be lost, repeated or reordered
+  feed::Orders to_agents;                          // for every feed::Outlet, in order
+  std::vector<std::vector<job_pool::Task>> tasks;  // for each worker; may be empty
   // For watchers, before any reply goes out: a restart drops the kept history, and the events follow that revision.
   std::optional<Revision> history_restart;
   std::vector<ChainPtr> events;

@@ -41,6 +41,10 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
                if (auto envelope = controller::read_envelope(bytes))
                  core_.on_peer(from, std::move(*envelope), time_for_core());
              }),
+      bulk_gossip_(membership, cuts_, thread_.loop(),
+                   [this](replica::Member from, controller::Envelope envelope) {
+                     core_.on_peer(from, std::move(envelope), time_for_core());
+                   }),
       sessions_(threads.agents, threads.handshakes, cuts_, thread_.loop(),
                 [this](const Sessions::Arrival& arrival) { core_.on_agent(arrival, time_for_core()); }),
       core_({.self = membership.self,
@@ -57,6 +61,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
 ControllerHost::~ControllerHost() {
   replica_.stop();
   thread_.stop();
+  bulk_gossip_.stop();
   decider_.stop();
   sessions_.stop();
   planners_.stop();
@@ -73,6 +78,7 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   archiver_.start("archiver", on_fatal);
   archiver_.post([] { set_thread_priority(Priority::lower); });
   sessions_.start(on_fatal);
+  bulk_gossip_.start(on_fatal);
   decider_.start("decider", on_fatal);
   decider_.post([this] { decider_watch_.set_applying(true); });  // all that it computes is for an entry
   thread_.start("controller", on_fatal, [this] { return round(); });
@@ -86,6 +92,7 @@ void ControllerHost::start(const OnFatal& on_fatal) {
 
 net::Route ControllerHost::route(net::Channel channel) {
   if (channel == net::Channel::agent) return sessions_.route();
+  if (channel == net::Channel::gossip) return bulk_gossip_.route();
   return channel == net::Channel::control ? peers_.route() : replica_.route(channel);
 }
 
@@ -138,7 +145,10 @@ Micros ControllerHost::round() {
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
   is_log_slow_ = core_.is_log_slow();
   if (room_left < 0) core_.on_turned_away(-room_left);
-  for (const auto& [peer, bytes] : outbox.to_peers) peers_.send(peer, bytes);
+  std::vector<controller::Outbox::ToPeer> bulk;
+  for (controller::Outbox::ToPeer& message : outbox.to_peers)
+    message.is_bulk ? bulk.push_back(std::move(message)) : peers_.send(message.to, message.bytes);
+  bulk_gossip_.send(std::move(bulk));
   if (outbox.notes) {
     replica_.save_notes([notes = std::move(outbox.notes)] { return encode(*notes); },
                         [this, polled] { thread_.post([this, polled] { core_.on_notes_saved(polled); }); });

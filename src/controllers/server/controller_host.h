@@ -8,6 +8,7 @@
 
 #include "base/slew.h"
 #include "controller/controller.h"
+#include "server/bulk_gossip.h"
 #include "server/history.h"
 #include "server/planner_threads.h"
 #include "server/replica_host.h"
@@ -75,6 +76,7 @@ class ControllerHost final : public Service {
   Cuts cuts_;
   ReplicaHost replica_;
   Peers peers_;
+  BulkGossip bulk_gossip_;
   Sessions sessions_;
   History history_{ledger::kRemembered};
   std::function<void()> wake_watchers_ = [] {};
