@@ -471,6 +471,7 @@ bool Breakdowns::is_one_part(const Breakdown& breakdown) {
 }
 
 bool Breakdowns::explains(PartIndex part) const {
+  if (!plant_->has_part(part)) return true;  // it has been added since, and no chain leads to it
   const std::uint32_t index = index_of_part(part);
   const auto is_near = [&](NodeIndex node, const Agents::Host* host) {
     const NodeIndex home = plant_->home(node);

@@ -147,11 +147,29 @@ ledger::Command Clients::maintenance() {
   return {std::move(open)};
 }
 
+namespace {
+
+// Beside the link's switch. It needs no agent of its own, since it lives in the switch's or has a host.
+void add_spare_device(Layout& layout, Link cable) {
+  const NodeIndex on = layout.nodes[cable.a].kind == NodeKind::network_switch ? cable.a : cable.b;
+  const bool would_count_as_a_cell = (layout.nodes.size() + 1) % kNodesInCell == 0;
+  if (layout.nodes[on].kind != NodeKind::network_switch || would_count_as_a_cell) return;
+  Node device{fmt::format("spare{}", layout.nodes.size())};
+  if (layout.nodes[on].passive)
+    device.hosts.emplace_back(std::ranges::find(layout.nodes, NodeKind::edge, &Node::kind) - layout.nodes.begin());
+  layout.links.push_back(
+      {device.id, on, NodeIndex(layout.nodes.size()), cable.mbps, cable.reservable, cable.slot_bytes});
+  layout.nodes.push_back(std::move(device));
+}
+
+}  // namespace
+
 std::optional<ledger::Command> Clients::plant_change() {
   Layout wanted = record_.tables().plant->layout();
   Link& link = wanted.links[world_.below(wanted.links.size())];
   link.mbps = world_.any_of(std::array{15, 20, 50, 100});
   link.slot_bytes = static_cast<std::int32_t>(format::slot_bytes(link.mbps, link.reservable, wanted.timing.slot_us));
+  if (wanted == record_.tables().plant->layout()) add_spare_device(wanted, link);
   const auto change = admission::change_plant(record_.tables(), wanted);
   const auto* set = std::get_if<ledger::SetPlant>(&change);
   return set != nullptr ? std::optional(ledger::Command{*set}) : std::nullopt;
