@@ -47,6 +47,7 @@ class Carriers::Machine final : public carrier::Host, public carrier::Network {
         !report.lossy_ports.empty() || !report.port_uses.empty() || !report.turns.empty() || !report.drops.empty() ||
         !report.late_answers.empty())
       process.agent->on_carrier(report, now);
+    std::ranges::copy(report.saved, std::back_inserter(all_.reported.saved));
     std::ranges::copy(report.sheddings, std::back_inserter(all_.reported.sheddings));
     std::ranges::copy(report.lossy_ports, std::back_inserter(all_.reported.lossy_ports));
     std::ranges::copy(report.delays, std::back_inserter(all_.reported.delays));
@@ -83,7 +84,8 @@ class Carriers::Machine final : public carrier::Host, public carrier::Network {
     attachment::Done done{turn.tag, answer.cause, {}, Duration(answer.after_us)};
     done.has_died = answer.dies;
     if (answer.finds_no_process) done = {.tag = turn.tag, .cause = Cause::overran};
-    if (at > micros(turn.finish_by)) {
+    const Micros over_at = micros(turn.finish_by + turn.grace);
+    if (at > over_at) {
       done = {.tag = turn.tag, .cause = Cause::overran, .is_at_work = true};
       overruns_.emplace(at, attachment::Overrun{turn.tag, Duration(answer.after_us)});
       const Micros stuck_at = micros(turn.finish_by + timers::kFailingAfter);
@@ -95,7 +97,7 @@ class Carriers::Machine final : public carrier::Host, public carrier::Network {
     } else if (is_frame_of(instance_us, turn.input)) {
       done.output = turn.input.first(std::min(turn.input.size(), turn.output_bytes));
     }
-    answers_.emplace(std::min(at, micros(turn.finish_by)), std::move(done));
+    answers_.emplace(std::min(at, over_at), std::move(done));
   }
 
   void deliver(const attachment::Program& /*sink*/, attachment::Result result) override {

@@ -1,4 +1,4 @@
-// A booking is the latest time: frames go on sooner in free room, and no other frame's booking suffers.
+// A booking is the latest time: frames go sooner or go on late in free room, and no other frame's booking suffers.
 
 #include <gmock/gmock.h>
 
@@ -126,7 +126,7 @@ TEST_F(EarlyStarts, AJobThatOverrunsIsChargedItsRealTimeBesideAnotherProgram) {
 TEST_F(EarlyStarts, AJobThatCanOnlyHarmOthersIsMerelyTriedUntilItIsSoundAgain) {
   admit(job("slow", 0, {8, 4, 1}, 14));
   admit(job("tight", 2'000, {20, 4, 1}, 28));
-  run_us["slow"] = 9'000;
+  run_us["slow"] = 9'500;
   rig.run(2 * kSecond);
   run_afresh(3 * kSecond);
   EXPECT_THAT(starts_of("slow"), testing::SizeIs(testing::AllOf(testing::Ge(2), testing::Le(3))));
@@ -158,6 +158,87 @@ TEST_F(EarlyStarts, ANewGrantDoesNotRunBeforeWorkInItsRoomHasEnded) {
       << "its first frame did come while the lane was taken";
 }
 
+class LateFrames : public EarlyStarts {
+ protected:
+  // That chain's camera answers so long after each release.
+  void make_late(const std::string& chain, Micros us) {
+    carriers.answer = [=, this](const Carriers::Called& call) {
+      const bool is_it = call.chain == chain && call.program.role == Role::source;
+      return Carriers::Answer{is_it ? call.instance_us + us - call.at_us : time_for(call)};
+    };
+    rig.run(5 * kPeriod);
+    carriers.heard.clear();
+    carriers.reported.saved.clear();
+    run_afresh(20 * kPeriod);
+  }
+  [[nodiscard]] std::vector<Cause> causes_of(const std::string& chain) const {
+    std::vector<Cause> causes;
+    for (const Carriers::Heard& one : carriers.heard) {
+      if (one.chain == chain) causes.push_back(one.cause);
+    }
+    EXPECT_EQ(causes.size(), 20);
+    return causes;
+  }
+};
+
+TEST_F(LateFrames, WaitForAFrameThatHasItsClaim) {
+  run_us = {{"c", 2'000}, {"tight", 500}};
+  admit(job("c", 0, {8, 16, 1}, 26));
+  admit(job("tight", 3'000, {28, 4, 1}, 36));
+  make_late("c", 2'000);
+  EXPECT_THAT(starts_of("tight"), Each(testing::Le(4 * kSlot)));
+  EXPECT_THAT(starts_of("c"), Each(testing::AllOf(testing::Ge(3'500), testing::Le(4'000))));
+  EXPECT_THAT(causes_of("c"), Each(Cause::none));
+  ASSERT_EQ(carriers.reported.saved.size(), 20);
+  EXPECT_EQ(carriers.reported.saved[0].hop, (protocol::HopEnds{kCam, kCam}));
+}
+
+TEST_F(LateFrames, AreGivenUpWhereTheOnlyRoomIsAnothers) {
+  run_us = {{"c", 2'000}, {"long", 4'800}};
+  admit(job("c", 0, {8, 16, 1}, 26));
+  admit(job("long", 3'000, {28, 40, 1}, 70));
+  make_late("c", 2'000);
+  EXPECT_THAT(starts_of("long"), Each(testing::Le(4 * kSlot)));
+  EXPECT_THAT(causes_of("long"), Each(Cause::none));
+  EXPECT_THAT(causes_of("c"), Each(Cause::overran));
+  EXPECT_THAT(carriers.reported.saved, IsEmpty());
+}
+
+TEST_F(LateFrames, CondemnNoLinkThatTheyCross) {
+  admit(job("c", 0, {8, 4, 1}, 14));
+  make_late("c", 6'000);
+  carriers.reported.delays.clear();
+  rig.run(2 * kSecond);
+  ASSERT_THAT(carriers.reported.delays, testing::Not(IsEmpty()));
+  for (const carrier::LinkDelay& delay : carriers.reported.delays) EXPECT_FALSE(delay.is_missed);
+}
+
+TEST_F(LateFrames, OfAChainWithAStandbyAreDropped) {
+  admit(changed(job("c", 0, {8, 4, 1}, 14), [](Grant&, Spec& spec) { spec.standby = true; }));
+  make_late("c", 2'000);
+  EXPECT_THAT(causes_of("c"), Each(Cause::overran));
+}
+
+TEST_F(LateFrames, AndEarlyOnesAreHeldUntilTheTimeThatTheSinkAsksFor) {
+  admit(changed(job("c", 0, {8, 4, 1}, 14), [](Grant&, Spec& spec) { spec.deliver_at_us = 5'000; }));
+  for (const auto& [answers_us, told_us] : {std::pair(0, 5'000), std::pair(3'000, 5'000), std::pair(6'000, 6'000)}) {
+    make_late("c", answers_us);
+    EXPECT_THAT(causes_of("c"), Each(Cause::none));
+    for (const Carriers::Heard& heard : carriers.heard) {
+      EXPECT_GE(heard.at_us - heard.instance_us, told_us);
+      EXPECT_LE(heard.at_us - heard.instance_us, told_us + (told_us == 5'000 ? 1 : 9) * kStep);
+    }
+  }
+}
+
+TEST_F(LateFrames, AResultThatIsHeldUntilItsDeadlineIsStillInTime) {
+  admit(changed(job("c", 0, {8, 4, 1}, 14), [](Grant&, Spec& spec) { spec.deliver_at_us = kPeriod; }));
+  make_late("c", 0);
+  EXPECT_THAT(causes_of("c"), Each(Cause::none));
+  for (const Carriers::Heard& heard : carriers.heard)
+    EXPECT_NEAR(heard.at_us - heard.instance_us, kPeriod - kMs, kStep);
+}
+
 TEST(EarlyFrames, DoNotHideALinkThatIsSlowerThanDeclared) {
   Works works(false);
   works.admit(attached(),
@@ -177,6 +258,7 @@ class Crowd : public Changes {
   struct Counts {
     std::size_t calls = 0;
     std::size_t early = 0;
+    std::size_t saved = 0;
   };
 
   void play(std::uint64_t seed, Counts& counts) {
@@ -207,6 +289,7 @@ class Crowd : public Changes {
       put(spec);
     }
     run(begin_us + 500 * kMs - rig.plant_time());
+    counts.saved += carriers.reported.saved.size();
     for (const Carriers::Heard& one : carriers.heard) {
       if (one.chain == "late" || one.instance_us < begin_us || one.cause == Cause::nothing) continue;
       ASSERT_TRUE(one.is_intact) << one.chain << " at " << one.instance_us;
@@ -233,7 +316,7 @@ class Crowd : public Changes {
     }
     const Hop& job = *std::ranges::find(grant_of(call.chain).hops, node_resource(kEdge1), &Hop::resource);
     const Micros end_us = booked_end(call.chain, call.instance_us, job);
-    EXPECT_LE(busy_until_us_, end_us) << call.chain << " at " << call.instance_us;
+    EXPECT_TRUE(busy_until_us_ <= end_us || call.chain == "late") << call.chain << " at " << call.instance_us;
     ++counts.calls;
     counts.early += call.at_us < end_us - job.runs.back().count * kSlot ? 1 : 0;
     return busy_until_us_ - call.at_us;
@@ -249,6 +332,7 @@ TEST(EarlyFrames, NoCallOrResultEndsLaterThanItsBookingOnRandomTimetables) {
   for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) Crowd().play(seed, counts);
   EXPECT_GT(counts.early, counts.calls / 10);
   EXPECT_LT(counts.early, counts.calls);
+  EXPECT_GT(counts.saved, 100);
 }
 
 }  // namespace

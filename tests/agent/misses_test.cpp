@@ -71,7 +71,7 @@ TEST_F(RealMisses, FramesThatAreOnTimeLeaveNoRecord) {
 }
 
 TEST_F(RealMisses, ASlowLinkIsNamedWithTheTimesDueAndCame) {
-  delay_victim(kEdge1, {2'400});
+  delay_victim(kEdge1, {9'200});
   const std::vector<Miss> all = listed();
   ASSERT_THAT(all, SizeIs(1));
   EXPECT_EQ(all[0].first_release_us, victim_us);
@@ -81,20 +81,39 @@ TEST_F(RealMisses, ASlowLinkIsNamedWithTheTimesDueAndCame) {
   EXPECT_EQ(drop.hop, (HopEnds{kSw1, kEdge1}));
   EXPECT_EQ(drop.link, 1);
   EXPECT_EQ(drop.due_us, victim_us + 2 * kMs);
-  EXPECT_NEAR(*drop.came_us - victim_us, 2'500, 200);
+  EXPECT_NEAR(*drop.came_us - victim_us, 9'300, 200);
   EXPECT_EQ(heard_of_victim().cause, Cause::late);
   EXPECT_EQ(heard_of_victim().hop, "sw1 -> edge1");
 }
 
 TEST_F(RealMisses, AStageThatOverrunsIsNamedWithTheTimeOfItsAnswer) {
+  answer_victim(Role::stage, {.after_us = 9'400});
+  const std::vector<Miss> all = listed();
+  ASSERT_THAT(all, SizeIs(1));
+  const protocol::Drop& drop = *all[0].drop;
+  EXPECT_EQ(std::tuple(drop.mishap, drop.fate, drop.program), std::tuple(Mishap::stage, Fate::overran, "p"));
+  EXPECT_EQ(drop.due_us, victim_us + 3 * kMs);
+  EXPECT_NEAR(drop.came_us.value_or(0) - victim_us, 9'500, 200);
+  EXPECT_EQ(heard_of_victim().hop, "edge1");
+}
+
+TEST_F(RealMisses, ALateFrameThatIsDroppedFurtherOnIsPutDownToWhereItFellBehind) {
   answer_victim(Role::stage, {.after_us = 4'900});
+  delay_victim(kSw2, {5'200});
   const std::vector<Miss> all = listed();
   ASSERT_THAT(all, SizeIs(1));
   const protocol::Drop& drop = *all[0].drop;
   EXPECT_EQ(std::tuple(drop.mishap, drop.fate, drop.program), std::tuple(Mishap::stage, Fate::overran, "p"));
   EXPECT_EQ(drop.due_us, victim_us + 3 * kMs);
   EXPECT_NEAR(drop.came_us.value_or(0) - victim_us, 5 * kMs, 200);
-  EXPECT_EQ(heard_of_victim().hop, "edge1");
+}
+
+TEST_F(RealMisses, ALateFrameThatMeetsItsDeadlineIsNoMissButIsCountedOnItsHop) {
+  delay_victim(kEdge1, {2'400});
+  EXPECT_THAT(listed(), IsEmpty());
+  ASSERT_THAT(carriers.reported.saved, SizeIs(1));
+  EXPECT_EQ(carriers.reported.saved[0].hop, (HopEnds{kSw1, kEdge1}));
+  for (const auto& [address, answer] : rig.misses) EXPECT_THAT(answer.drops, IsEmpty());
 }
 
 TEST_F(RealMisses, ASourceThatFailsIsNamed) {
@@ -107,7 +126,7 @@ TEST_F(RealMisses, ASourceThatFailsIsNamed) {
 
 TEST_F(RealMisses, AnAgentThatStallsIsNamedThoughItsNewsComesAfterTheSinkHasHeard) {
   carriers.is_stalled = [this](NodeIndex node) {
-    return node == kEdge1 && rig.plant_time() >= victim_us && rig.plant_time() < victim_us + 28 * kMs;
+    return node == kEdge1 && rig.plant_time() >= victim_us && rig.plant_time() < victim_us + 29'900;
   };
   const std::vector<Miss> all = listed();
   ASSERT_THAT(all, SizeIs(3));
@@ -115,7 +134,7 @@ TEST_F(RealMisses, AnAgentThatStallsIsNamedThoughItsNewsComesAfterTheSinkHasHear
   for (const Miss& miss : all) {
     EXPECT_EQ(miss.drop->mishap, Mishap::agent_late);
     EXPECT_EQ(miss.drop->witness, kEdge1);
-    EXPECT_NEAR(miss.drop->came_us.value_or(0) - victim_us, 28 * kMs, 200);
+    EXPECT_NEAR(miss.drop->came_us.value_or(0) - victim_us, 29'900, 200);
   }
 }
 

@@ -101,7 +101,8 @@ TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
   run(100 * kMs);
   std::erase_if(carriers.calls, std::not_fn(is_stage));
   const auto overlap = [&](auto& one, auto& next) { return next.at_us < one.at_us + run_us; };
-  expected_failure("K47", std::ranges::adjacent_find(carriers.calls, overlap) == carriers.calls.end());
+  EXPECT_EQ(std::ranges::adjacent_find(carriers.calls, overlap), carriers.calls.end());
+  EXPECT_TRUE(all_are_good());
 }
 
 TEST_F(OpenFrames, ASlowCallOnAnIdleLaneCostsNoFrameWhoseDeadlineHasTimeLeft) {
@@ -120,9 +121,7 @@ TEST_F(OpenFrames, ASlowCallOnAnIdleLaneCostsNoFrameWhoseDeadlineHasTimeLeft) {
   };
   run(300 * kMs);
   ASSERT_TRUE(each_frame_is_told());
-  for (const Carriers::Heard& result : heard("c"))
-    EXPECT_TRUE(result.is_intact || (result.instance_us == slow_us && result.cause == Cause::overran));
-  expected_failure("N1210", all_are_good());
+  EXPECT_TRUE(all_are_good());
 }
 
 TEST_F(OpenFrames, AChainWhoseCameraSkipsCanBeMovedToMakeRoom) {

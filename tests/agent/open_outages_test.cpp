@@ -104,13 +104,14 @@ TEST_F(OpenOutages, ANewGraphWhoseCameraHearsLateTellsOfEachFrameAndCountsNoMiss
   for (const Delivery& row : rig.at(kCam).agent->tallies(rig.now())) EXPECT_EQ(row.on_time, row.cycles());
 }
 
-// The edge node's host loses 3.7% of its time, in pieces of a third of a period.
+// The edge node's host loses 3.7% of its time, in pieces of a third of a period. The deadline has room for
+// one of those and the job.
 TEST_F(OpenOutages, ABusyHostCostsNoMoreThanOneFrameInAThousand) {
-  spec.deadline_us = kPeriod / 2;
+  spec.deadline_us = 7 * kMs;
   begin();
   carriers.is_stalled = [&](NodeIndex node) { return node == edge() && rig.plant_time() % 89'000 < 3'300; };
   run(3 * kSecond);
-  expected_failure("K32", rig.delivery().on_time * 1'000 >= rig.delivery().cycles() * 999);
+  EXPECT_GE(rig.delivery().on_time * 1'000, rig.delivery().cycles() * 999);
 }
 
 // The plant gives the PLC to the first edge node's agent, which hears of that later than the others.

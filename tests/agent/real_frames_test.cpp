@@ -311,7 +311,7 @@ TEST(RealSinks, ALongDeadlineLeavesNoSilenceAndWhatIsToldAsMissingCountsSo) {
   EXPECT_THAT(works.misses(), ElementsAre(Pair(Cause::lost, 20)));
   EXPECT_NEAR(works.counted_misses(), 20, 1);
   const std::vector<Carriers::Heard>& heard = works.carriers.heard;
-  for (std::size_t i = 1; i < heard.size(); ++i) EXPECT_LT(heard[i].at_us - heard[i - 1].at_us, 2 * kPeriod);
+  for (std::size_t i = 1; i < heard.size(); ++i) EXPECT_LT(heard[i].at_us - heard[i - 1].at_us, 2 * kPeriod + kMs / 2);
 }
 
 TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {

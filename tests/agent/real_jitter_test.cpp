@@ -59,8 +59,8 @@ TEST(RealJitter, WhatTheSinkHasHeardAsLostIsNotCountedAsJitterWhenItComesAfterAl
   EXPECT_EQ(works.rig.delivery().host_lag, 5);
 }
 
-TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChance) {
-  for (const Micros late_us : {400, 700}) {
+TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChanceBeforeItFallsBehind) {
+  for (const Micros late_us : {400, 700, 9'000}) {
     Works works;
     works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
                   grant.hops[0].runs.push_back({4, 1, 1'500});
@@ -69,7 +69,8 @@ TEST(RealJitter, ASourceMayBeAsLateAsTheFirstHopsLastChance) {
       return Carriers::Answer{call.program.role == Role::source ? call.instance_us + late_us - call.at_us : 0};
     };
     works.rig.run(50 * kPeriod);
-    EXPECT_NEAR(works.misses()[Cause::overran], late_us < 500 ? 0 : 48, late_us < 500 ? 0 : 2);
+    EXPECT_NEAR(works.misses()[Cause::overran], late_us < 9'000 ? 0 : 48, late_us < 9'000 ? 0 : 2);
+    EXPECT_NEAR(works.carriers.reported.saved.size(), late_us == 700 ? 48 : 0, late_us == 700 ? 2 : 0);
   }
 }
 
@@ -90,16 +91,17 @@ TEST(RealJitter, AStalledHostSendsNothingOutOfItsTimeAndIsBlamedForIt) {
 }
 
 // The message comes at 1 ms, the stage's slot is at 2 ms, and the next link's at 3 ms.
-TEST(RealJitter, AHostThatSleepsThroughASlotHasUntilTheNextHopsLastChance) {
-  for (const Micros wakes_us : {2'600, 3'200}) {
+TEST(RealJitter, AHostThatSleepsThroughASlotKeepsItsBookingUntilTheNextHopsLastChanceAndItsFrameUntilTheDeadline) {
+  for (const Micros wakes_us : {2'600, 3'200, 9'500}) {
     Works works;
     works.admit(attached());
     works.carriers.is_stalled = [&](NodeIndex node) {
       return node == kEdge1 && works.rig.plant_time() % kPeriod < wakes_us;
     };
     works.rig.run(kSecond);
-    EXPECT_EQ(works.misses().empty(), wakes_us < 3'000);
-    EXPECT_EQ(works.rig.delivery().host_lag > 60, wakes_us > 3'000);
+    EXPECT_EQ(works.misses().empty(), wakes_us < 9'000);
+    EXPECT_EQ(works.carriers.reported.saved.empty(), wakes_us != 3'200);
+    EXPECT_EQ(works.rig.delivery().host_lag > 60, wakes_us > 9'000);
     EXPECT_EQ(works.rig.delivery().jitter, 0);
   }
 }
@@ -110,7 +112,7 @@ TEST(RealJitter, TheProfilesAreAddedOnlyOnRequest) {
     Works works(false, {.injects_jitter = injects}, sometimes_too_long);
     works.admit(attached());
     works.rig.run(4 * kSecond);
-    EXPECT_NEAR(works.misses()[Cause::late], injects ? 100 : 0, injects ? 30 : 0);
+    EXPECT_NEAR(works.carriers.reported.saved.size(), injects ? 100 : 0, injects ? 30 : 0);
   }
 }
 
@@ -130,7 +132,7 @@ TEST(RealJitter, AHostThatIsALittleLateExcusesOnlyAProgramThatKeepsToItsTime) {
       return Carriers::Answer{call.program.role == Role::stage ? needs_us : 0};
     };
     works.rig.run(100 * kPeriod);
-    EXPECT_NEAR(works.misses()[Cause::overran], needs_us < 1'000 ? 0 : 98, needs_us < 1'000 ? 0 : 2);
+    EXPECT_NEAR(works.misses()[Cause::overran], needs_us < kPeriod ? 0 : 98, needs_us < kPeriod ? 0 : 2);
     EXPECT_EQ(works.rig.at(kEdge1).links.programs.at(0).ailment, needs_us < 1'000 ? Ailment::none : Ailment::fails);
   }
 }

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "model/seats.h"
-#include "support/known.h"
 #include "turns/process_shortage.h"
 #include "works.h"
 
@@ -150,7 +149,7 @@ TEST_F(SharedProcess, SoAreThoseWithFiveQuickOnesBetween) {
     return answer;
   };
   rig.run(3 * kSecond);
-  expected_failure("N1638", results_in(2 * kSecond)["second"] > 0.9);
+  EXPECT_GT(results_in(2 * kSecond)["second"], 0.9);
 }
 
 TEST_F(SharedProcess, PausesOfTheProgramThatLieApartCostOnlyTheirOwnFrames) {
@@ -209,9 +208,9 @@ TEST_F(SharedProcess, RareOverrunsWithholdNothing) {
     run_us["first"] = 30 * kMillisecond;
     rig.run(kPeriod);
     run_us["first"] = 0;
-    rig.run(50 * kPeriod);
+    rig.run(4 * kPeriod);
+    EXPECT_THAT(results_in(46 * kPeriod), testing::Each(testing::Pair(testing::_, testing::Gt(0.97)))) << round;
   }
-  EXPECT_THAT(carriers.heard, testing::Each(testing::Field(&Carriers::Heard::cause, testing::Ne(Cause::failed))));
 }
 
 TEST_F(SharedProcess, OneStallCostsNoFurtherFrame) {

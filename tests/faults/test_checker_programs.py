@@ -1,4 +1,6 @@
 """The checker passes what attached programs rightly see, and catches each kind of spoiled frame."""
+from unittest import mock
+
 from checker.history import History
 from checker.rules.programs import payloads_are_true
 from script import ScriptedTest, grant, spec
@@ -40,6 +42,22 @@ class Frames(ScriptedTest):
 
     def test_good_frames_pass(self):
         self.assert_finds()
+
+    def test_a_result_that_meets_its_deadline_but_not_its_booking(self):
+        self.results[2] |= {"age_us": 28000, "late_us": -2000}
+        self.assert_finds("results_are_no_later_than_booked")
+
+    def test_a_result_before_its_release(self):
+        self.results[2]["age_us"] = -1
+        self.assert_finds("results_are_not_too_early")
+
+    def test_a_result_before_the_time_that_its_sink_asked_for(self):
+        for asked_us, age_us, is_right in [(5000, 5000, True), (5000, 4999, False), (30001, 29001, True)]:
+            with mock.patch.dict(OLD, deliver_at_us=asked_us):
+                self.setUp()
+                for result in self.results[:SWITCH]:
+                    result["age_us"] = age_us
+                self.assert_finds(*[] if is_right else ["results_are_not_too_early"])
 
     def test_a_corrupt_result(self):
         self.results[2]["content"] = None

@@ -135,7 +135,8 @@ def mill():
     works.route("s3", "s2")
     works.chains, works.slowness = 24, 10
     stage = {"program": "PROGRAM", "wcet_us": [4000, 5000, 6000], "out_bytes": 3100}
-    for i, extra in enumerate([{}, {"protection": "edge"}, {"protection": "full"}, {"standby": True}]):
+    for i, extra in enumerate([{}, {"protection": "edge"}, {"protection": "full"},
+                               {"standby": True, "deliver_at_us": 600000}]):
         source, sink = works.routes[i // 2]
         works.attached.append({"id": f"line{i}", "source": source, "sink": sink, "bytes": 0, "deadline_us": 700000,
                                "stages": [stage] * (1 + i % 2), **extra})

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/graph.h"
 #include "model/seats.h"
+#include "model/segment.h"
 #include "model/walk.h"
 
 namespace hollowmere::simulation {
@@ -11,6 +13,10 @@ namespace {
 
 // An agent corrects its plant time by small steps, also between two calls.
 constexpr Micros kClockCorrection = 50;
+// A parcel is read within this time.
+constexpr Micros kReading = 100;
+// For so long after trouble on its node, a frame may have to wait for those that were held up.
+constexpr Micros kAftermath = 250 * kMillisecond;
 
 }  // namespace
 
@@ -20,6 +26,7 @@ BookedTimes::BookedTimes(World& world, Record& record, Agents& agents, const Bre
     for (const Holding& holding : change.after->grants) note(holding);
   });
   agents.on_call = [this](NodeIndex node, const Machine::Called& call) { note(node, call); };
+  agents.programs.on_word = [this](const auto& sink, const auto& result, Micros now) { note(sink, result, now); };
 }
 
 void BookedTimes::note(const Holding& holding) {
@@ -27,6 +34,15 @@ void BookedTimes::note(const Holding& holding) {
   if (!grant.attached) return;
   const Plant& plant = *record_.tables().plant;
   const Micros slot_us = plant.timing().slot_us;
+  for (const Sink& sink : sinks_of(*holding.spec)) {
+    Micros hold_us = std::min<Micros>(sink.deliver_at_us, sink.deadline_us - kMillisecond);
+    for (const Segment& segment : segments_of(grant.hops)) {
+      if (plant.is_hosted(sink.node) && segment.receiver(plant) == sink.node)
+        hold_us = std::min(hold_us, segment.run().first * slot_us - grant.release_us);
+    }
+    Micros& least_us = holds_us_.try_emplace({holding.spec->id, plant.nodes()[sink.node].id}, kNever).first->second;
+    least_us = std::min(least_us, hold_us);
+  }
   for (const WalkedHop& hop : walk(*holding.spec, grant)) {
     if (!hop.is_job() || hop.runs().empty()) continue;
     const NodeIndex node = index_of_resource(hop.resource);
@@ -41,9 +57,19 @@ void BookedTimes::note(const Holding& holding) {
   }
 }
 
+void BookedTimes::note(const attachment::Program& sink, const attachment::Result& result, Micros now) {
+  const auto hold = holds_us_.find({result.instance.chain, sink.node});
+  if (hold == holds_us_.end() || hold->second <= 0 || result.cause != attachment::Cause::none) return;
+  world_.count("results held for their sink");
+  const Micros age_us = now - micros(result.instance.release);
+  world_.require(age_us >= hold->second, "{} gets a result of {} {} us before the time that it asked for", sink.node,
+                 result.instance.chain, hold->second - age_us);
+}
+
 void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
   std::optional<Use> use;
-  for (const attachment::Turn& turn : call.turns) {
+  for (auto came_at = call.came_at.begin(); const attachment::Turn& turn : call.turns) {
+    const Micros came_us = *came_at++ - micros(turn.instance.release);
     const auto found = bookings_.find({turn.instance.chain, node, turn.stage - 1});
     if (found == bookings_.end() || !found->second) continue;
     const Booking& booking = *found->second;
@@ -57,16 +83,37 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
     const Micros offset_us = world_.now() - (release_us + age_us);
     const Micros jump_us = std::abs(offset_us - std::exchange(offsets_us_[node], offset_us));
     if (jump_us > kClockCorrection && breakdowns_.stepped_at(node) != kNever) uses_.erase(node);
+    const Use as_called{release_us + age_us, release_us + age_us + call.run_time, call.program, true};
+    // A link's delay may be added only after its parcels have been read.
+    const bool came_in_time = came_us + kReading + kClockCorrection <= booking.from_us && came_us >= 0 &&
+                              !has_had(Breakdowns::Kind::bad_link, world_.now() - age_us);
+    const bool is_calm = call.calm_since < call.at - age_us - kAftermath &&
+                         !has_had(Breakdowns::Kind::clock_step, world_.now() - kSecond);
     if (age_us < booking.from_us - kClockCorrection) {
       world_.count("early calls held against their bookings");
       world_.require(age_us + call.run_time <= booking.until_us, "an early call for {} ends {} us after its booking",
                      turn.instance.chain, age_us + call.run_time - booking.until_us);
-      use = {release_us + age_us, release_us + age_us + call.run_time, call.program, true};
-    } else if (booking.is_one_chance && age_us >= booking.from_us) {
-      use = {release_us + booking.from_us, release_us + booking.from_us + call.run_time, call.program};
+      use = as_called;
+    } else if (came_us > booking.until_us) {
+      world_.count("late calls held against others' bookings");
+      use = as_called;
+    } else if (came_in_time && is_calm) {
+      world_.count("calls of punctual frames held against their bookings");
+      world_.require(age_us + call.run_time <= booking.until_us + kReading,
+                     "a frame of {} that came in time is done {} us after its booking on {}", turn.instance.chain,
+                     age_us + call.run_time - booking.until_us, record_.tables().plant->nodes()[node].id);
     }
+    if (!use && booking.is_one_chance && age_us >= booking.from_us && age_us <= booking.from_us + kClockCorrection &&
+        came_us <= booking.from_us)
+      use = {release_us + booking.from_us, release_us + booking.from_us + call.run_time, call.program};
   }
   if (use) require_lanes(node, *use);
+}
+
+bool BookedTimes::has_had(Breakdowns::Kind kind, Micros since) const {
+  return std::ranges::any_of(breakdowns_.all(), [&](const Breakdowns::Breakdown& one) {
+    return one.kind == kind && (!one.mended || one.mended_at >= since);
+  });
 }
 
 // Such a node has its slots at other times than the ledger.
@@ -81,17 +128,17 @@ void BookedTimes::require_lanes(NodeIndex node, const Use& use) {
   // The frames of one booked batch may be called apart, if their agent is late.
   std::erase_if(uses, [&](const Use& one) {
     return one.until_us < use.from_us - 200 * kMillisecond ||
-           (!one.is_early && !use.is_early && one.from_us == use.from_us && one.program == use.program);
+           (!one.is_unbooked && !use.is_unbooked && one.from_us == use.from_us && one.program == use.program);
   });
   uses.push_back(use);
   for (const Use& begun : uses) {
     if (begun.from_us >= use.until_us || begun.until_us <= use.from_us) continue;
     const Micros at_us = std::max(begun.from_us, use.from_us) + kClockCorrection;
     const auto is_on = [&](const Use& one) { return one.from_us <= at_us && at_us < one.until_us; };
-    if (std::ranges::none_of(uses, [&](const Use& one) { return one.is_early && is_on(one); })) continue;
+    if (std::ranges::none_of(uses, [&](const Use& one) { return one.is_unbooked && is_on(one); })) continue;
     const Node& spec = record_.tables().plant->nodes()[node];
-    world_.require(std::ranges::count_if(uses, is_on) <= spec.lanes, "an early call on {} takes a booked lane at {}",
-                   spec.id, at_us);
+    world_.require(std::ranges::count_if(uses, is_on) <= spec.lanes,
+                   "a call in free room on {} takes a booked lane at {}", spec.id, at_us);
   }
 }
 

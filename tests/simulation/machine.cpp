@@ -17,6 +17,8 @@ Micros first_of(const std::multimap<Micros, Item>& pending) {
   return pending.empty() ? kNever : pending.begin()->first;
 }
 
+constexpr Micros kLateWake = 50;
+
 }  // namespace
 
 Machine::Machine(World& world, Process& process, Programs& programs, NodeIndex node, std::int32_t lanes, Send send)
@@ -29,13 +31,44 @@ Machine::Machine(World& world, Process& process, Programs& programs, NodeIndex n
       lane_free_at_(lanes) {}
 
 void Machine::obey(const std::vector<carrier::Order>& orders) {
-  for (const carrier::Order& order : orders) core_.obey(order, process_.now());
+  for (const carrier::Order& order : orders) {
+    if (const auto* install = std::get_if<protocol::Install>(&order))
+      chains_[install->holding.id] = install->holding.grant->chain;
+    core_.obey(order, process_.now());
+  }
   run();
 }
 
 void Machine::on_parcel(std::string from, std::string parcel) {
+  const auto head = Decoder(parcel).get<carrier::ParcelHead>();
+  if (const auto chain = chains_.find(head.label.frame.grant); chain != chains_.end() && !head.is_notice)
+    note_input(chain->second, head.label.taken_us, process_.now() + head.injected_us);
   if (parcels_.size() < kSocketParcels) parcels_.emplace_back(std::move(from), process_.now(), std::move(parcel));
   wake(process_.now() + process_.noise_for("parcel").between(20, 100));
+}
+
+void Machine::note_input(ChainKey chain, Micros instance_us, Micros at) {
+  Micros& last = came_at_[{instance_us, chain}];
+  last = std::max(last, at);
+  while (came_at_.begin()->first.first < instance_us - kSecond) came_at_.erase(came_at_.begin());
+}
+
+void Machine::tell_of_call(const Program& program, std::span<const attachment::Turn> batch, Micros run_time) {
+  const Micros now = process_.now();
+  for (const auto& [other, crew] : crews_) {
+    if (other.role == Role::stage &&
+        (crew.free_at.size() < lane_free_at_.size() || programs_.state_of(other).mood != Mood::well) &&
+        !is_broken_model_name(other.name))
+      calm_since_ = std::max(calm_since_, now);
+  }
+  Called called{program.name, batch, now, run_time, {}, calm_since_};
+  for (const attachment::Turn& turn : batch) {
+    const ChainKey chain = chain_key(turn.instance.chain);
+    const auto came = came_at_.find({micros(turn.instance.name), chain});
+    called.came_at.push_back(came == came_at_.end() ? -kNever : came->second);
+    note_input(chain, micros(turn.instance.name), now + run_time);
+  }
+  on_call(called);
 }
 
 void Machine::on_program(const Program& program) {
@@ -52,6 +85,7 @@ void Machine::on_program(const Program& program) {
 void Machine::set_ready(const Program& program, std::size_t processes) {
   if (ready(program) == processes) return;
   crews_[program].free_at.resize(processes);
+  if (program.role == Role::stage) calm_since_ = std::max(calm_since_, process_.now());
   events_.presence.push_back({program, processes, crews_[program].has_hung});
   wake(process_.now());
 }
@@ -138,7 +172,8 @@ void Machine::call(const Program& program, attachment::Turn turn) {
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
                     : is_source                                                  ? now + run_time
                                                                                  : take_lane(crew, run_time, latest);
-  if (on_call && !is_source && at <= latest) on_call({program.name, batch, now, run_time});
+  if (!is_source && (at == kNever || mood != Mood::well)) calm_since_ = std::max(calm_since_, latest);
+  if (on_call && !is_source && at != kNever) tell_of_call(program, batch, run_time);
   for (const attachment::Turn& each : batch) {
     if (world_.traces_frames && !is_source) {
       world_.trace("stage {} on {} is called for {} of {}: it needs {} us, and has {}", program.name, program.node,
@@ -150,9 +185,9 @@ void Machine::call(const Program& program, attachment::Turn turn) {
     };
     if (!is_there) {
       end(now, mood == Mood::hung ? Cause::overran : Cause::absent);
-    } else if (at > micros(each.finish_by)) {
-      end(micros(each.finish_by), Cause::overran)->is_at_work =
-          at != kNever || mood == Mood::hung || mood == Mood::overrunning;
+    } else if (at > micros(each.finish_by + each.grace)) {
+      const bool is_at_work = at != kNever || mood == Mood::hung || mood == Mood::overrunning;
+      end(micros(each.finish_by + (is_at_work ? each.grace : Duration())), Cause::overran)->is_at_work = is_at_work;
     } else if (mood == Mood::failing) {
       end(at, Cause::failed, {}, Duration(run_time));
     } else if (mood == Mood::crashing) {
@@ -175,6 +210,7 @@ void Machine::deliver(const Program& sink, attachment::Result result) {
   }
   const bool is_late = process_.now() > micros(result.deadline);
   events_.taken.push_back({result.tag, ready(sink) == 0 ? Cause::absent : is_late ? Cause::overran : Cause::none});
+  if (programs_.on_word) programs_.on_word(sink, result, process_.now());
   if (ready(sink) > 0) programs_.hear(sink, node_, result, is_late);
 }
 
@@ -183,6 +219,7 @@ void Machine::wake(Micros at) {
   const Micros time = world_.now() + std::max<Micros>(1, at - process_.now());
   if (time >= wake_at_) return;
   wake_at_ = time;
+  due_at_ = std::min(due_at_, std::max(at, process_.now()));
   world_.at(time, [this, &process = process_, life = process_.life()] {
     if (process.life() != life || wake_at_ != world_.now()) return;
     wake_at_ = kNever;
@@ -192,6 +229,8 @@ void Machine::wake(Micros at) {
 
 void Machine::run() {
   const Micros now = process_.now();
+  if (now - kLateWake > due_at_) calm_since_ = std::max(calm_since_, now);
+  if (now >= due_at_) due_at_ = kNever;
   read_parcels();
   for (; !stuck_at_.empty() && stuck_at_.begin()->first <= now; stuck_at_.erase(stuck_at_.begin()))
     set_ready(stuck_at_.begin()->second, 0);

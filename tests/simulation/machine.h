@@ -31,6 +31,8 @@ class Machine final : private carrier::Host, private carrier::Network {
     std::span<const attachment::Turn> turns;
     Micros at = 0;  // by the host's clock
     Micros run_time = 0;
+    std::vector<Micros> came_at;  // for each, when its last input was here; -kNever if none has crossed a link
+    Micros calm_since = 0;        // the host has not stalled since, and its models have all been there and well
   };
 
   Machine(World& world, Process& process, Programs& programs, NodeIndex node, std::int32_t lanes, Send send);
@@ -79,6 +81,8 @@ class Machine final : private carrier::Host, private carrier::Network {
   Micros take_lane(Crew& crew, Micros run_time, Micros finish_by);
   void set_ready(const attachment::Program& program, std::size_t processes);
   void crash(const attachment::Program& program, Micros at);
+  void note_input(ChainKey chain, Micros instance_us, Micros at);
+  void tell_of_call(const attachment::Program& program, std::span<const attachment::Turn> batch, Micros run_time);
   void wake(Micros at);
   void read_parcels();
   void run();
@@ -99,7 +103,11 @@ class Machine final : private carrier::Host, private carrier::Network {
   std::multimap<Micros, attachment::Program> back_at_;
   attachment::Events events_;                                          // but for the answers
   std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
-  Micros wake_at_ = kNever;                                            // in the world's time
+  std::map<GrantId, ChainKey> chains_;
+  std::map<std::pair<Micros, ChainKey>, Micros> came_at_;  // by instance: its last parcel, or its last job's end
+  Micros calm_since_ = 0;
+  Micros due_at_ = kNever;   // of the next wake-up
+  Micros wake_at_ = kNever;  // in the world's time
 };
 
 }  // namespace hollowmere::simulation

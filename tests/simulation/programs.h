@@ -93,6 +93,8 @@ class Programs {
   States states;
   std::function<void(const attachment::Program&, const attachment::Turn&, attachment::Done&)> on_work;  // may be empty
   std::function<void(const attachment::Result&)> on_result;                                             // likewise
+  // Likewise. It gets the time on the sink's host.
+  std::function<void(const attachment::Program& sink, const attachment::Result&, Micros now)> on_word;
   std::function<void(const attachment::Program&)> on_change;
   // From the release. Otherwise sources answer well before it.
   std::optional<Micros> source_answers_after_us;

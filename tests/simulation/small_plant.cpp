@@ -143,6 +143,7 @@ Spec random_spec(World& world, const Mix& mix, NodeIndex cells, std::string id, 
   // A protected graph takes long to plan.
   const unsigned graphs = mix.aims_at(Feature::graphs) ? 90 : spec.protection == Protection::none ? 45 : 20;
   if (mix.percent(Feature::graphs, graphs)) make_graph(world, cells, spec);
+  if (spec.attached && serial % 5 == 0) spec.deliver_at_us = spec.deadline_us - spec.deadline_us / 4;
   return spec;
 }
 
@@ -172,6 +173,7 @@ SpecPtr edited_spec(World& world, const Mix& mix, NodeIndex cells, Spec spec, st
   if (mix.percent(Feature::protection, 10))
     spec.protection = static_cast<Protection>(world.below(mix.has_zones ? 4 : 3));
   if (spec.protection == Protection::none) spec.survival_us.reset();
+  for (const Sink& sink : sinks_of(spec)) spec.deliver_at_us = std::min(spec.deliver_at_us, sink.deadline_us);
   return std::make_shared<const Spec>(std::move(spec));
 }
 

@@ -149,6 +149,7 @@ class Agent::Parts final : private dataplane::Listener {
       dataplane.drops().add_answer(chain, release_us, node, index, came_us);
     }
     for (const carrier::ResultAge& age : report.ages) stopwatch_.add_age(age, now_.local);
+    for (const carrier::SavedResult& saved : report.saved) stopwatch_.add_saved(saved, now_.local);
     stopwatch_.note_shed(report.counters.messages_shed, now_.local);
     for (const protocol::Testimony& testimony : report.testimonies)
       session.send_in_turn(testimony, tries_.note(testimony));

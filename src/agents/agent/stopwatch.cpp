@@ -33,6 +33,12 @@ void Stopwatch::add_age(const carrier::ResultAge& result, Micros now) {
   record.newer_too_old += result.age_us > result.deadline_us ? 1 : 0;
 }
 
+void Stopwatch::add_saved(const carrier::SavedResult& result, Micros now) {
+  start_reporting(now);
+  SavedRecord& record = saved_[{result.chain, result.sink, result.hop.from, result.hop.to}];
+  record = {record.results + 1, now};
+}
+
 void Stopwatch::note_shed(std::uint64_t messages, Micros now) {
   if (messages <= std::exchange(messages_shed_, messages)) return;
   start_reporting(now);
@@ -50,6 +56,7 @@ void Stopwatch::forget_old(Micros now) {
     record.older_too_old = std::exchange(record.newer_too_old, 0);
   }
   absl::erase_if(ages_, [](const auto& entry) { return entry.second.older.bins.empty(); });
+  absl::erase_if(saved_, [now](const auto& entry) { return entry.second.last < now - kHalfWindow; });
 }
 
 std::optional<protocol::Timings> Stopwatch::take_report(Micros now) {
@@ -63,6 +70,10 @@ std::optional<protocol::Timings> Stopwatch::take_report(Micros now) {
     const auto& [chain, sink, deadline_us] = key;
     report.ages.push_back({chain, sink, deadline_us, record.older, record.older_too_old + record.newer_too_old});
     report.ages.back().recent.add(record.newer);
+  }
+  for (const auto& [key, record] : saved_) {
+    const auto& [chain, sink, from, to] = key;
+    report.saved_late.push_back({chain, sink, from, to, record.results});
   }
   return report;
 }

@@ -15,6 +15,7 @@ class Stopwatch {
  public:
   void add(const protocol::Timed& subject, Micros us, Micros now);
   void add_age(const carrier::ResultAge& result, Micros now);
+  void add_saved(const carrier::SavedResult& result, Micros now);
   // The carrier has now shed so many messages in all.
   void note_shed(std::uint64_t messages, Micros now);
   // Nothing unless a report is due.
@@ -38,11 +39,17 @@ class Stopwatch {
     std::int64_t older_too_old = 0;
   };
 
+  struct SavedRecord {
+    std::int64_t results = 0;
+    Micros last = 0;
+  };
+
   void start_reporting(Micros now);
   void forget_old(Micros now);
 
   absl::btree_map<protocol::Timed, Record> records_;
   absl::btree_map<std::tuple<std::string, NodeIndex, Micros>, AgeRecord> ages_;  // by chain, sink and deadline
+  absl::btree_map<std::tuple<std::string, NodeIndex, NodeIndex, NodeIndex>, SavedRecord> saved_;  // as in SavedLate
   Micros next_report_ = kNever;
   Micros newer_since_ = 0;
   std::uint64_t messages_shed_ = 0;

@@ -180,6 +180,7 @@ class Runner final : private carrier::Host, private carrier::Network {
     move_to(all.port_uses, news.port_uses);
     move_to(all.sheddings, news.sheddings);
     move_to(all.ages, news.ages);
+    move_to(all.saved, news.saved);
     move_to(all.drops, news.drops);
     move_to(all.late_answers, news.late_answers);
     move_to(all.host_words, news.host_words);

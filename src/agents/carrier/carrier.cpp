@@ -86,6 +86,7 @@ class Carrier::Parts {
   bool has_served_ = false;  // the grants that come before are those of the agent's first table
   Table table_{settings_.seed};
   const Moment& now_ = table_.now;
+  Leeway leeway_{table_};
   Agenda agenda_{now_};
   DropNotes drop_notes_{report_, table_.fabric.timing()};
   Traffic traffic_{report_};
@@ -100,12 +101,11 @@ class Carrier::Parts {
   Rooms rooms_{host_};
   Stints stints_{table_.fabric, host_, settings_.seed};
   Outlets outlets_{host_, table_.fabric, stints_, report_, std::bind_front(&Witnessing::tell_witnesses, &witnessing_)};
-  Sources sources_{table_, agenda_, stints_, calls_, host_};
-  Dispatcher::Parts shared_{table_,    agenda_, report_,     drop_notes_, injector_, shedder_,
-                            overload_, exits_,  witnessing_, calls_,      outlets_};
+  Sources sources_{table_, leeway_, agenda_, stints_, calls_, host_};
+  Dispatcher::Parts shared_{table_,   leeway_,   agenda_, report_,     drop_notes_, injector_,
+                            shedder_, overload_, exits_,  witnessing_, calls_,      outlets_};
   Dispatcher dispatcher_{shared_};
   dataplane::Forwarder<Message>& forwarder_ = dispatcher_.forwarder();
-  EarlyStarts& early_starts_ = dispatcher_.early_starts();
   Arrivals arrivals_{shared_, dispatcher_, traffic_, host_, network_};
 };
 
@@ -129,7 +129,7 @@ void Carrier::Parts::take(const SetClock& clock) {
   has_served_ |= clock.serving;
   if (!clock.stepped) return;
   agenda_.clear();
-  early_starts_.clear();
+  dispatcher_.restart();
   exits_.restart();
   arrivals_.restart();
   calls_.clear();
@@ -157,10 +157,7 @@ void Carrier::Parts::take(const protocol::Install& install) {
   const GrantId grant = install.holding.id;
   const Flow* known = table_.flows.find(grant);
   // After a backup has been restored, the id may come again with another path.
-  if (known != nullptr && known->removed()) {
-    agenda_.cancel_departures(grant);
-    early_starts_.forget(grant);
-  }
+  if (known != nullptr && known->removed()) dispatcher_.forget(grant);
   const std::optional<protocol::HoldingView> ending = in_its_own_life(known, install.holding);
   table_.flows.install(install, -kNever, now_);
   Flow& flow = *table_.flows.find(grant);
@@ -271,9 +268,10 @@ void Carrier::Parts::on_programs(attachment::Events events, Micros now) {
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));
   calls_.start_waiting(now_);
-  if (!events.done.empty() || !events.overruns.empty()) early_starts_.look_again();
+  if (!events.done.empty() || !events.overruns.empty() || !events.unanswered.empty() || !events.presence.empty())
+    dispatcher_.look_again();
   // The next batch goes before the results of the last, since the lane stands still meanwhile.
-  dispatcher_.start_early();
+  dispatcher_.serve_lanes();
   dispatcher_.take_answers();
 }
 
@@ -282,7 +280,7 @@ bool Carrier::Parts::step(Micros now) {
   stints_.report(report_);
   if (!agenda_.has_due()) {
     calls_.start_waiting(now_);
-    if (dispatcher_.start_early()) {
+    if (dispatcher_.serve_lanes()) {
       dispatcher_.take_answers();
       return true;
     }
@@ -308,7 +306,7 @@ bool Carrier::Parts::step(Micros now) {
 
 Micros Carrier::Parts::next_step() const {
   const Micros at_us =
-      std::min({agenda_.next_us(), outlets_.next_poll(), calls_.next_start(), early_starts_.next_look()});
+      std::min({agenda_.next_us(), outlets_.next_poll(), calls_.next_start(), dispatcher_.next_look()});
   return std::min({at_us == kNever ? kNever : at_us - table_.clock.offset_us, stints_.next_look(),
                    outlets_.next_question_local(), witness_.next_answer_local()});
 }
@@ -321,10 +319,9 @@ void Carrier::Parts::run(ReturnStates task) {
 }
 
 void Carrier::Parts::sweep() {
-  forwarder_.sweep(now_);
+  dispatcher_.sweep();
   arrivals_.sweep();
   calls_.sweep(now_.plant);
-  early_starts_.sweep();
   exits_.sweep();
   overload_.sweep();
 }

@@ -174,6 +174,10 @@ class Flows {
     const auto found = flows_.find(grant);
     return found == flows_.end() ? nullptr : found->second.get();
   }
+  [[nodiscard]] const Flow* find(GrantId grant) const {
+    const auto found = flows_.find(grant);
+    return found == flows_.end() ? nullptr : found->second.get();
+  }
   void prefetch(GrantId grant) const { flows_.prefetch(grant); }
   [[nodiscard]] const std::vector<Flow*>& all() const { return all_; }
   [[nodiscard]] bool has_long() const { return long_ > 0; }

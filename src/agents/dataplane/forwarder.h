@@ -50,6 +50,11 @@ class Forwarder {
     virtual void deliver(Flow& flow, Message message, const Moment& now) = 0;
     // It has just been dropped, since it was at that place too late for the hop that its frame names.
     virtual void note_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) = 0;
+    // Whether such a message may go on without its slots instead. If so, `hold_late` gets it in place of `hold`.
+    virtual bool takes_late(const Flow& /*flow*/, Message& /*message*/, std::uint32_t /*place*/, Micros /*at_us*/) {
+      return false;
+    }
+    virtual void hold_late(Flow& /*flow*/, Message /*message*/) {}
 
    protected:
     ~Driver() = default;
@@ -87,7 +92,7 @@ class Forwarder {
     return Passage::dropped;
   }
 
-  // The same for a real frame that starts before its slots, in room that its driver has found.
+  // The same for a real frame that starts outside its slots, in room that its driver has found.
   Passage take_free_room(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
     if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
     if (!host_is_late && held.due_us <= flow.until_us) return Passage::own;
@@ -159,14 +164,20 @@ class Forwarder {
     Turn turn;
   };
 
+  bool drop_unless_taken_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) {
+    if (driver_.takes_late(flow, message, place, at_us)) return false;
+    frame_in(message).fate = protocol::Fate::jitter;
+    driver_.note_late(flow, message, place, at_us);
+    return true;
+  }
+
   void offer(Flow& flow, std::uint32_t hop, Input<Message> input, const Moment& now) {
     if (flow.legs[hop].inputs <= 1) return enter(flow, hop, std::move(input.message), input.at_us, now);
     protocol::Frame& frame = frame_in(input.message);
     if (frame.fate == protocol::Fate::on_time &&
         !place_in_budget(flow, on_hop(frame, hop), input.at_us, timing_.slot_us)) {
-      frame.fate = protocol::Fate::jitter;
       const std::uint32_t place = std::exchange(frame.hop, hop);
-      driver_.note_late(flow, input.message, place, input.at_us);
+      drop_unless_taken_late(flow, input.message, place, input.at_us);
       frame.hop = place;
     }
     const Micros until_us = turn_of(flow, on_hop(frame, hop), timing_.slot_us).until_us + micros(timers::kMaxLag);
@@ -182,8 +193,7 @@ class Forwarder {
         if (flow.is_fallback) arbiter_.claim(flow, *held);
         return driver_.hold(flow, std::move(message), *held);
       }
-      frame.fate = protocol::Fate::jitter;
-      driver_.note_late(flow, message, place, at_us);
+      if (!drop_unless_taken_late(flow, message, place, at_us)) return driver_.hold_late(flow, std::move(message));
     }
     if (flow.is_fallback) arbiter_.note_loss(flow, {.due_us = now.plant, .frame = frame});
     driver_.pass_news(flow, std::move(message));

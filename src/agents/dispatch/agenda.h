@@ -37,9 +37,12 @@ struct Depart {
     booked,
     undecided,  // it waits for its release, and may then go early
     early,      // `pieces` has the new times, and on a link so has `held`
-    ticket,     // the message itself waits among the EarlyStarts
+    late,       // the same, for a frame that has no claim
+    ticket,     // the message itself waits among the LinkStarts or LaneStarts
+    given_up,   // it was late, and has found no room
+    withheld,   // the same, but for a stage's overruns, so it counts as a turn that has failed
   };
-  // Frames that go early to a stage together.
+  // Frames that go to a stage together, in free room.
   struct Batch {
     std::size_t frames = 0;
     Micros until_us = 0;
@@ -48,11 +51,21 @@ struct Depart {
   Message message;
   Flow::Held held;
   Pieces pieces;
-  Micros until_us = 0;  // after which it is of no use to the next hop
+  Micros until_us = 0;   // the last chance of the next hop
+  Micros of_use_us = 0;  // the same or later, if it may go on late from there
   std::size_t stood_back = 0;
   Start start = booked;
-  Micros early_us = 0;  // on a segment or a lane, how long before its booked start
+  Micros early_us = 0;  // on a segment or a lane, how long before its booked start; negative if it is late
   Batch batch;
+
+  [[nodiscard]] Micros start_us() const { return pieces.front().at_us; }
+  [[nodiscard]] bool is_of(const protocol::Frame& frame) const {
+    return held.frame.grant == frame.grant && held.frame.hop == frame.hop && held.frame.release_us == frame.release_us;
+  }
+  // Returns what it was, and becomes the ticket for that.
+  Depart leave_ticket() {
+    return std::exchange(*this, {.message = {message.label}, .held = held, .pieces = pieces, .start = ticket});
+  }
 };
 
 // A message has its slots on a link to another agent, and some of it has yet to leave.
@@ -60,7 +73,8 @@ struct SendMore {
   Message news;  // without its payload, in case it is given up
   Flow::Held held;
   Send send;
-  bool is_counted = false;  // among Counters::messages_sent
+  Micros lapses_us = kNever;  // from then on it is too late for the next hop's booking
+  bool is_counted = false;    // among Counters::messages_sent
 };
 
 // A join's slots have ended. If it still lacks an input, the sinks must hear of those that did come.

@@ -51,6 +51,9 @@ bool Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us)
       deadline_of(*flow, head.label) < now.plant - dataplane::kMaxCatchUp ||
       protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
     throw DecodeError("a parcel is of no current instance");
+  if (const std::optional<Lapse>& lapse = head.label.lapse;
+      lapse && (lapse->place >= flow->places.size() || lapse->fate == Fate::on_time))
+    throw DecodeError("a parcel's lapse makes no sense");
 
   for (Message& message : messages_ended_by(*flow, parcel)) {
     const Flow* own = table_.flow_at_place(message.label.frame);
@@ -60,7 +63,7 @@ bool Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us)
   }
   if (frame.fate != Fate::on_time || head.offset + parcel.payload.size() != head.size) return false;
   const Micros last_us = last_chance(*flow, frame, frame.hop, table_.slot_us());
-  return came_us <= last_us && last_us < now.plant;
+  return came_us <= last_us && last_us < now.plant && parts_.leeway.of_use_until(*flow, frame, frame.hop) < now.plant;
 }
 
 Inbox::Messages Arrivals::messages_ended_by(const Flow& flow, const Parcel& parcel) {

@@ -35,6 +35,7 @@ std::size_t inputs_lacking(const Flow& flow, const Frame& frame, const dataplane
 Dispatcher::Dispatcher(const Parts& parts)
     : table_(parts.table),
       now_(parts.table.now),
+      leeway_(parts.leeway),
       agenda_(parts.agenda),
       report_(parts.report),
       drop_notes_(parts.drop_notes),
@@ -73,7 +74,8 @@ void Dispatcher::cross(const Flow& flow, Message message, Micros at_us) {
   if (message.is_alive()) {
     const Link& link = flow.places[frame.hop].entry->link;
     const Micros planned_us = frame.release_us + frame.age_us + link.delay_us + flow.legs[frame.hop - 1].queue_us;
-    // A link is judged as if the frame had left at its booked time, so that an early start cannot hide a bad one.
+    // A link is judged as if the frame had left at its booked time. So an early frame hides no bad link, and a late one
+    // condemns no sound one.
     const Micros as_booked_us = at_us + sent_early_by(flow, frame, table_.slot_us());
     report_.delays.push_back({flow.grant().hops[frame.hop - 1].resource, std::max<Micros>(0, at_us - planned_us),
                               simulator::draw_jitter(table_.fabric.jitter(link.jitter), kMaxMiss),
@@ -95,10 +97,12 @@ void Dispatcher::run(Arrive task) {
   if (is_state_return(*flow, label.frame.hop)) return;
   for (const std::uint32_t hop : flow->places[label.frame.hop].next) {
     const Frame frame = dataplane::on_hop(label.frame, hop);
-    if (flow->legs[hop].inputs > 1) early_.look_again();
-    if (flow->legs[hop].inputs > 1 && forwarder_.joins().waits(frame))
-      agenda_.add(dataplane::turn_of(*flow, frame, table_.slot_us()).until_us,
-                  GiveUp{{frame, label.taken_us, 0, Content::no_frame}});
+    if (flow->legs[hop].inputs <= 1) continue;
+    lanes_.look_again();
+    if (!forwarder_.joins().waits(frame)) continue;
+    const Micros end_us = dataplane::turn_of(*flow, frame, table_.slot_us()).until_us;
+    agenda_.add(std::max(end_us, leeway_.may_go_late(frame) ? leeway_.of_use_until(*flow, frame, label.frame.hop) : 0),
+                GiveUp{{frame, label.taken_us, 0, Content::no_frame}});
   }
 }
 
@@ -113,33 +117,69 @@ void Dispatcher::deliver(Flow& flow, Message message, const Moment& now) {
   outlets_.arrive(flow, std::move(message), now);
 }
 
-void Dispatcher::hold(Flow& flow, Message message, const Flow::Held& held) {
+Depart Dispatcher::task_for(const Flow& flow, Message message, const Flow::Held& held) {
+  const Frame& frame = held.frame;
   Depart task{.message = std::move(message), .held = held};
   task.pieces = pieces_of(flow, held, task.message.payload.size(), table_.slot_us());
-  task.until_us = last_chance(flow, held.frame, held.frame.hop + 1, table_.slot_us());
-  if (const Flow::Leg& leg = flow.legs[held.frame.hop]; leg.is_paced && leg.port->twin == nullptr)
-    task.until_us = exits_.last_packet_by(flow, held.frame, task.until_us);
+  task.until_us = last_chance(flow, frame, frame.hop + 1, table_.slot_us());
+  task.of_use_us = leeway_.may_go_late(frame) ? leeway_.of_use_until(flow, frame, frame.hop + 1) : task.until_us;
+  if (const Flow::Leg& leg = flow.legs[frame.hop]; leg.is_paced && leg.port->twin == nullptr) {
+    task.until_us = last_packet_by(flow, frame, task.until_us, table_);
+    task.of_use_us = last_packet_by(flow, frame, task.of_use_us, table_);
+  }
+  return task;
+}
+
+void Dispatcher::hold(Flow& flow, Message message, const Flow::Held& held) {
   exits_.claim(flow, held.frame);
-  schedule(flow, std::move(task));
+  schedule(flow, task_for(flow, std::move(message), held));
+}
+
+bool Dispatcher::takes_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) {
+  const Frame& frame = message.label.frame;
+  if (!leeway_.may_go_late(frame) || now_.plant > leeway_.of_use_until(flow, frame, place) ||
+      !dataplane::place_in_budget(flow, frame, 0, table_.slot_us()))
+    return false;
+  message.note_lapse(place, Fate::jitter, dataplane::last_chance_on(flow, frame, frame.hop, table_.slot_us()), at_us);
+  return true;
+}
+
+void Dispatcher::hold_late(Flow& flow, Message message) {
+  const Frame frame = message.label.frame;
+  give_back(flow, frame);
+  std::optional<Depart> task =
+      task_for(flow, std::move(message), dataplane::place_in_budget(flow, frame, 0, table_.slot_us()).value());
+  if (!flow.legs[frame.hop].is_link) {
+    task = lanes_.add_late(flow, std::move(*task));
+  } else if (!links_.place_late(flow, *task)) {
+    task->start = Depart::given_up;
+  }
+  if (!task) return;
+  const Micros at_us = task->start == Depart::given_up ? now_.plant : task->start_us();
+  agenda_.add(at_us, std::move(*task));
 }
 
 void Dispatcher::schedule(const Flow& flow, Depart task) {
+  const Frame frame = task.held.frame;
+  const bool is_link = flow.legs[frame.hop].is_link;
   task.start = Depart::booked;
-  if (early_.may_advance(flow, task)) {
-    if (const Micros release_us = task.held.frame.release_us; now_.plant < release_us) {
+  // On a link, a message may have begun and still end sooner. A job may have to wait past its booked start.
+  const bool has_a_choice = !is_link || task.pieces.back().at_us > std::max(now_.plant, frame.release_us);
+  if (has_a_choice && (leeway_.may_go_early(frame) || (!is_link && lanes_.is_suspect(flow, task)))) {
+    if (now_.plant < frame.release_us) {
       task.start = Depart::undecided;
-      return agenda_.add(release_us, std::move(task));
+      return agenda_.add(frame.release_us, std::move(task));
     }
-    early_.advance(flow, task);
+    is_link ? links_.advance(flow, task) : lanes_.advance(flow, task);
   }
-  const Micros at_us = task.pieces.front().at_us;
+  const Micros at_us = task.start_us();
   agenda_.add(at_us, std::move(task));
 }
 
-bool Dispatcher::start_early() {
+bool Dispatcher::serve_lanes() {
   if (agenda_.has_due()) return false;
   bool has_started = false;
-  for (std::vector<Depart> batch; !(batch = early_.take_batch(forwarder_.joins())).empty(); has_started = true) {
+  for (std::vector<Depart> batch; !(batch = lanes_.take_batch(forwarder_.joins())).empty(); has_started = true) {
     for (Depart& task : batch) run(std::move(task));
     calls_.start_batches(now_);
   }
@@ -147,10 +187,16 @@ bool Dispatcher::start_early() {
 }
 
 void Dispatcher::run(Depart task) {
-  std::optional<Depart> own = task.start == Depart::ticket ? early_.redeem(task.held.frame) : std::move(task);
-  Flow* flow = own ? table_.flow_at_hop(own->held.frame) : nullptr;
+  const Frame frame = task.held.frame;
+  Flow* flow = table_.flow_at_hop(frame);
+  if (task.start == Depart::ticket) {
+    std::optional<Depart> own = links_.redeem(frame);
+    if (!own) own = lanes_.redeem(flow, frame);
+    if (!own) return;
+    task = std::move(*own);
+  }
   if (flow == nullptr) return;
-  own->start == Depart::undecided ? schedule(*flow, std::move(*own)) : depart(*flow, std::move(*own));
+  task.start == Depart::undecided ? schedule(*flow, std::move(task)) : depart(*flow, std::move(task));
 }
 
 void Dispatcher::depart(Flow& flow, Depart task) {
@@ -159,7 +205,15 @@ void Dispatcher::depart(Flow& flow, Depart task) {
   // lacks.
   if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
-  const bool host_is_late = is_late(task.until_us);
+  if (task.start == Depart::given_up) {
+    if (task.message.label.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
+    forwarder_.joins().take(task.held.frame);
+    task.message.drop(Fate::host_lag);
+    return pass_news(flow, std::move(task.message));
+  }
+  const bool host_is_late = task.start != Depart::withheld && now_.plant > task.of_use_us;
+  if (task.start <= Depart::early && now_.plant > task.until_us) note_own_lateness(task.message, task.until_us);
+  if (host_is_late) shedder_.note_loss(Shedder::timers, now_.local);
   if (drop_if_unwanted(flow, task.message)) return pass_news(flow, std::move(task.message));
   const Passage passage = take_slots(flow, task, host_is_late);
   if (passage == Passage::repeated) return;
@@ -170,17 +224,17 @@ void Dispatcher::depart(Flow& flow, Depart task) {
 
 Passage Dispatcher::take_slots(Flow& flow, Depart& task, bool host_is_late) {
   Frame& frame = task.message.label.frame;
-  if (task.start == Depart::early) return forwarder_.take_free_room(flow, task.held, host_is_late, frame);
-  if (!early_.is_room_still_taken(flow, task)) return forwarder_.take_slots(flow, task.held, host_is_late, frame);
+  if (task.start != Depart::booked) return forwarder_.take_free_room(flow, task.held, host_is_late, frame);
+  if (!leeway_.is_room_still_taken(flow, frame, task.start_us()))
+    return forwarder_.take_slots(flow, task.held, host_is_late, frame);
   // A grant counts as running once a word has passed it, so none may pass before all its slots are its own.
   frame.fate = Fate::no_grant;
   return Passage::dropped;
 }
 
-// Whether this thread has come too late for a message, which the shedder then hears.
-bool Dispatcher::is_late(Micros until_us) {
-  if (now_.plant > until_us) shedder_.note_loss(Shedder::timers, now_.local);
-  return now_.plant > until_us;
+// This thread has come too late to keep the message's booking on the hop that it names.
+void Dispatcher::note_own_lateness(Message& message, Micros due_us) {
+  message.note_lapse(message.label.frame.hop + 1, Fate::host_lag, due_us, now_.plant);
 }
 
 // Its source has had the turn, so the sink must be told.
@@ -206,9 +260,10 @@ void Dispatcher::start_in_stage(const Flow& flow, Depart task) {
   const Micros due_us = leg.seat != nullptr ? start_us + leg.work * table_.slot_us() : task.held.due_us;
   Calls::Window window{start_us, due_us, task.until_us,
                        last_chance_for_all(flow, frame, frame.hop + 1, table_.slot_us())};
-  if (task.batch.frames > 0) window = window.brought_forward(now_.plant, task.batch.until_us, task.batch.frames);
-  window.would_only_harm = task.start == Depart::booked && early_.would_only_harm(flow, task);
-  early_.give_back(flow, frame);
+  window.of_use_us = task.of_use_us;
+  if (task.batch.frames > 0) window = window.moved_to(now_.plant, task.batch.until_us, task.batch.frames);
+  window.is_withheld = task.start == Depart::withheld;
+  give_back(flow, frame);
   calls_.call_stage(flow, std::move(task.message), forwarder_.joins().take(frame), window, now_);
 }
 
@@ -229,29 +284,36 @@ void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
 }
 
 void Dispatcher::run(SendMore task) {
-  Flow* flow = table_.flow_at_hop(task.held.frame);
-  if (flow == nullptr) return;
-  if (!is_late(task.send.until_us)) return send(*flow, std::move(task));
-  note_sent(*flow, task.held.frame);
-  give_up(*flow, std::move(task));
+  if (Flow* flow = table_.flow_at_hop(task.held.frame)) send(*flow, std::move(task));
 }
 
 void Dispatcher::send(Flow& flow, SendMore task) {
-  const auto [kind, next_us] = exits_.advance(flow, task);
+  const Frame frame = task.held.frame;
+  bool has_time = now_.plant <= task.send.until_us;
+  if (now_.plant > task.lapses_us) {
+    note_own_lateness(task.news, std::exchange(task.lapses_us, kNever));
+    task.send.head.label.lapse = task.news.label.lapse;
+    has_time = has_time && (task.send.pacing || links_.place_rest(flow, task));
+    if (const Micros at_us = task.send.pieces.front().at_us; has_time && at_us > now_.plant)
+      return agenda_.add(at_us, std::move(task));
+  }
+  const auto [kind, next_us] = has_time ? exits_.advance(flow, task) : Sender::Progress{Sender::Progress::gave_up};
   if (kind == Sender::Progress::waits) return agenda_.add(next_us, std::move(task));
-  note_sent(flow, task.held.frame);
+  note_sent(flow, frame);
   if (kind == Sender::Progress::sent) return;
-  shedder_.note_loss(Shedder::timers, now_.local);
-  give_up(flow, std::move(task));
+  if (!task.news.label.lapse || task.news.label.lapse->fate == Fate::host_lag)
+    shedder_.note_loss(Shedder::timers, now_.local);
+  task.news.drop(Fate::host_lag);
+  pass_news(flow, std::move(task.news));
+}
+
+void Dispatcher::give_back(const Flow& flow, const Frame& frame) {
+  room_.give_back(flow, frame);
+  if (!flow.legs[frame.hop].is_link) lanes_.look_again();
 }
 
 void Dispatcher::note_sent(const Flow& flow, const Frame& frame) {
-  if (std::optional<Depart> next = early_.note_sent(flow, frame)) schedule(flow, std::move(*next));
-}
-
-void Dispatcher::give_up(Flow& flow, SendMore task) {
-  task.news.drop(Fate::host_lag);
-  pass_news(flow, std::move(task.news));
+  if (std::optional<Depart> next = links_.note_sent(flow, frame)) schedule(flow, std::move(*next));
 }
 
 void Dispatcher::note_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) {
@@ -265,10 +327,32 @@ void Dispatcher::pass_news(Flow& flow, Message message) {
   const Frame frame = message.label.frame;
   const Flow::Leg& leg = flow.legs[message.label.frame.hop++];
   if (leg.node == nullptr) return;
-  if (std::optional<Depart> next = early_.note_news(flow, frame)) schedule(flow, std::move(*next));
+  // A fallback may still get a kept copy of the frame.
+  if (!flow.is_fallback) give_back(flow, frame);
+  if (std::optional<Depart> next = links_.note_news(flow, frame)) schedule(flow, std::move(*next));
   if (leg.is_link && injector_.is_lost_on(*leg.port)) return;
   if (leg.is_link && leg.port->twin == nullptr) return exits_.transmit_news(*leg.port, message);
   agenda_.add(now_.plant, Arrive{std::move(message), now_.plant});
+}
+
+void Dispatcher::forget(GrantId grant) {
+  agenda_.cancel_departures(grant);
+  links_.forget(grant);
+  lanes_.forget(grant);
+}
+
+void Dispatcher::sweep() {
+  forwarder_.sweep(now_);
+  leeway_.sweep();
+  room_.sweep();
+  links_.sweep();
+}
+
+void Dispatcher::restart() {
+  leeway_.clear();
+  room_.clear();
+  links_.clear();
+  lanes_.clear();
 }
 
 }  // namespace hollowmere::carrier

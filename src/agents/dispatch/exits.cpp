@@ -30,11 +30,11 @@ SegmentPace pace_of(const Flow::Leg& segment, const Table& table) {
 
 // The proof gives a message up when its run ends. But queues are seldom as long as the proof allows for, so it may go
 // on for as long as that can be of use, and still leaves the pacer rested for the next message.
-Micros Exits::last_packet_by(const Flow& flow, const Frame& frame, Micros useful_until_us) const {
-  const SegmentPace pace = pace_of(flow.legs[frame.hop], table_);
-  const dataplane::Turn run = dataplane::turn_of(flow, frame, table_.slot_us());
+Micros last_packet_by(const Flow& flow, const Frame& frame, Micros useful_until_us, const Table& table) {
+  const SegmentPace pace = pace_of(flow.legs[frame.hop], table);
+  const dataplane::Turn run = dataplane::turn_of(flow, frame, table.slot_us());
   const Micros rest_us = pace.micros_for(pace.full_packet);
-  const Micros next_run_us = run.from_us + flow.period_us - table_.slot_us();  // a rate's cycles differ by a slot
+  const Micros next_run_us = run.from_us + flow.period_us - table.slot_us();  // a rate's cycles differ by a slot
   return std::max(run.until_us, std::min(useful_until_us, next_run_us - rest_us));
 }
 
@@ -85,7 +85,7 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
   const Flow::Leg& leg = flow.legs[hop];
   Send send{.head = {.label = label_beyond(flow, task, table_.slot_us()), .lineage = task.message.lineage},
             .pieces = std::move(task.pieces),
-            .until_us = task.until_us};
+            .until_us = task.of_use_us};
   send.head.size = task.message.payload.size();
   if (leg.is_paced) send.pacing = {pacer_of(flow, hop), pace_of(leg, table_)};
   if (const std::optional<Frame> earlier = share_crossing(flow, task, has_own_slots)) {
@@ -95,7 +95,7 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
     if (!leg.is_paced) send.pieces = {{task.held.due_us, 0}};
   }
   send.payload = std::exchange(task.message.payload, {});
-  return {std::move(task.message), task.held, std::move(send)};
+  return {std::move(task.message), task.held, std::move(send), task.start == Depart::late ? kNever : task.until_us};
 }
 
 Sender::Progress Exits::advance(const Flow& flow, SendMore& task) {

@@ -23,8 +23,6 @@ class Exits {
 
   // The frame has a chance on the hop that it names, which may be a stage's.
   void claim(const Flow& flow, const protocol::Frame& frame) { claims_.claim(flow, frame, table_.now); }
-  // Of a frame for a segment, which the next hop can use until `useful_until_us`.
-  [[nodiscard]] Micros last_packet_by(const Flow& flow, const protocol::Frame& frame, Micros useful_until_us) const;
   // For a message that has taken its slots. `has_own_slots` is false if they are only those of a sibling's copy.
   SendMore prepare(const Flow& flow, Depart task, bool has_own_slots);
   Sender::Progress advance(const Flow& flow, SendMore& task);
@@ -66,6 +64,8 @@ class Exits {
 };
 
 SegmentPace pace_of(const Flow::Leg& segment, const Table& table);
+// Of a frame for a segment, which the next hop can use until `useful_until_us`.
+Micros last_packet_by(const Flow& flow, const protocol::Frame& frame, Micros useful_until_us, const Table& table);
 
 // The label with which a message reaches the far end of the link that it is held for.
 Label label_beyond(const Flow& flow, const Depart& task, Micros slot_us);

@@ -75,8 +75,9 @@ void Sources::run(CallSource task) {
     if (!is_due || table_.flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
     if (!stints_.serve(flow->holding.spec->id, {flow->path[place], true}, {Cycles(*flow), task.release_us})) continue;
     if (leaves_turn(table_.flows, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
-    const Micros finish_us = last_chance(*flow, frame, place_of_program(*flow, place), table_.slot_us());
-    calls_.call_source(*flow, {{frame}}, std::max(task.release_us, finish_us), table_.now);
+    const std::size_t wanted_at = place_of_program(*flow, place);
+    calls_.call_source(*flow, {{frame}}, last_chance(*flow, frame, wanted_at, table_.slot_us()),
+                       leeway_.of_use_until(*flow, frame, wanted_at), table_.now);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dispatch/agenda.h"
+#include "dispatch/leeway.h"
 #include "dispatch/table.h"
 #include "ends/stints.h"
 #include "frames/host.h"
@@ -11,8 +12,8 @@ namespace hollowmere::carrier {
 // Decides when an instance begins: it gives each source its turn, and has each keeper return its states.
 class Sources {
  public:
-  Sources(Table& table, Agenda& agenda, Stints& stints, Calls& calls, Host& host)
-      : table_(table), agenda_(agenda), stints_(stints), calls_(calls), host_(host) {}
+  Sources(Table& table, Leeway& leeway, Agenda& agenda, Stints& stints, Calls& calls, Host& host)
+      : table_(table), leeway_(leeway), agenda_(agenda), stints_(stints), calls_(calls), host_(host) {}
 
   void start(const Start& start);
   void stop(Stop stop);
@@ -24,6 +25,7 @@ class Sources {
   void schedule_turn(Flow& flow);
 
   Table& table_;
+  Leeway& leeway_;
   Agenda& agenda_;
   Stints& stints_;
   Calls& calls_;

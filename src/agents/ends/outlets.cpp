@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "dataplane/drops.h"
 #include "frames/drop_notes.h"
+#include "frames/slot_times.h"
 #include "model/state_copy.h"
 #include "model/timers.h"
 #include "simulator/physics.h"
@@ -67,6 +69,19 @@ bool is_cut_off(const protocol::HoldingView& holding, Micros release_us) {
          (holding.until_us == 0 || holding.stop_us < holding.until_us);
 }
 
+// How long after its release a word is held for the sink at that place. The time that it asks for gives way to its
+// deadline, by which its program must have taken the word, or a hosted sink's stretch must have carried it.
+Micros hold_of(const Flow& flow, std::size_t place, Micros slot_us) {
+  const Micros asked_us = sinks_of(*flow.holding.spec)[flow.places[place].sink].deliver_at_us;
+  if (asked_us == 0) return 0;
+  Micros needed_us = micros(timers::kTickSlack);
+  if (const dataplane::Port* entry = flow.places[place].entry; entry != nullptr && is_stretch(flow.legs[place - 1])) {
+    const Flow::Leg& stretch = flow.legs[place - 1];
+    needed_us = std::max(needed_us, stretch.runs.front().count * slot_us + entry->link.delay_us + stretch.queue_us);
+  }
+  return std::min(asked_us, flow.places[place].deadline_us - needed_us);
+}
+
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
 // None for bad news that says nothing of the path, and is not known to be of a real frame.
@@ -99,7 +114,9 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
                              fabric_.timing().clock_error_us +
                              simulator::draw_jitter(fabric_.jitter(entry->link.jitter), kNegligible);
   const Micros wait_us = flow.rate ? flow.rate.wait_us(deadline_us) : 0;
-  way.patience_us = std::min(deadline_us, sent_us + wait_us + crossing_us + flow.period_us / 2);
+  way.patience_us =
+      std::min(deadline_us, sent_us + wait_us + crossing_us + std::max<Micros>(flow.period_us / 2, most_late_us(flow)));
+  way.patience_us = std::max(way.patience_us, hold_of(flow, place, fabric_.timing().slot_us));
   return way;
 }
 
@@ -289,6 +306,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
   if (!is_alive) word.hop = hop_text(flow, message);
+  if (const Micros hold_us = hold_of(flow, place, fabric_.timing().slot_us); hold_us > 0)
+    word.deliver_us = frame.name_us + (flow.holding.spec->trigger ? label.exposure_us.value_or(0) : 0) + hold_us;
+  if (label.lapse) word.lapsed_on = dataplane::drop_at(flow, label.lapse->place, label.frame, {}).hop;
   if (is_stale) word.receipt->fate = Fate::no_grant;
   if (keeper != nullptr) std::tie(word.holding, word.states) = std::pair(flow.holding, std::move(states));
   if (message.is_alive() && !are_unrivalled(word.states)) {
@@ -381,6 +401,7 @@ void Outlets::on_taken(const attachment::Taken& taken) {
                 : seen.fate == Fate::on_time ? Observation::good
                                              : Observation::excused;
   }
+  if (receipt.saved && receipt.fate == Fate::on_time) report_.saved.push_back(*receipt.saved);
   if (receipt.reset && receipt.fate == Fate::on_time) {
     const auto outlet = outlets_.find(receipt.reset->first);
     if (outlet != outlets_.end() && outlet->second.keeper) outlet->second.keeper->note_told(receipt.reset->second);
@@ -464,6 +485,7 @@ bool Outlets::claim(const Outlet& outlet, const Flow& flow, const Forecast::Fram
 Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const {
   Next next = next_word(outlet, from_us);
   if (!next.missing && outlet.waiting.empty()) return next;
+  if (!next.missing) next.at_us = std::max(next.at_us, outlet.waiting.begin()->second.deliver_us);
   const Micros name_us = next.missing ? next.missing->name_us : outlet.waiting.begin()->first;
   const std::optional<Stints::Window> window = window_of(outlet, name_us);
   if (!window && !stints_.has_passed_on(outlet.key->first, {outlet.key->second}, name_us))
@@ -562,6 +584,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   const bool has_payload = word.message.cause() == Cause::none;
   const std::optional<HostTime> taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt;
   if (taken) report_.ages.push_back({chain, sink, frame.deadline_us - frame.name_us, now.local - micros(*taken)});
+  if (has_payload && word.lapsed_on) word.receipt->saved = {chain, sink, *word.lapsed_on};
   std::optional<PlantTime> state_since;
   if (const auto reset_us = has_payload && !word.states.empty() ? outlet.keeper->untold_reset_us() : std::nullopt) {
     state_since = plant_time(*reset_us);

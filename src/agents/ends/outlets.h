@@ -74,6 +74,7 @@ class Outlets {
     std::optional<Observation> subject;  // names the sink's entry of a checklist, if it was given a real result
     std::vector<Outcome> copies;         // that wait for it
     std::optional<std::pair<Key, Micros>> reset;  // its outlet, and the reset of a state that it tells of
+    std::optional<SavedResult> saved;
   };
   using ReceiptPtr = std::shared_ptr<Receipt>;
 
@@ -83,9 +84,11 @@ class Outlets {
     std::vector<attachment::Origin> origins;
     ReceiptPtr receipt = std::make_shared<Receipt>();
     Micros held_until_us = -kNever;      // another grant may do better
+    Micros deliver_us = -kNever;         // the sink has asked for this time
     StageSet used = 0;                   // those that have had a part in a result
     std::optional<Observation> subject;  // as in its receipt
     std::string hop;                     // on which it was dropped
+    std::optional<protocol::HopEnds> lapsed_on;
     // These three only if the sink has a keeper.
     std::optional<protocol::HoldingView> holding;
     StageStates states;

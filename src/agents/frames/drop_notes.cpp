@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "dataplane/budget.h"
 #include "dataplane/drops.h"
 #include "frames/slot_times.h"
 
@@ -21,9 +22,27 @@ Mishap mishap_of(Fate fate, bool is_source) {
   return fate == Fate::lost ? Mishap::input_missing : Mishap::agent_late;
 }
 
+// A frame that is dropped for being late is put down to the hop on which it fell behind.
+Drop drop_at_lapse(const Flow& flow, Message& message) {
+  const auto [place, fate, due_us, came_us] = *message.label.lapse;
+  const hollowmere::Message made = flow.places[place].message;
+  message.drop(fate);
+  message.label.culprit = is_from_source(made) ? 0 : stage_of(made) + 1;
+  const protocol::Frame& frame = message.label.frame;
+  const Mishap mishap = fate == Fate::jitter ? Mishap::came_late : mishap_of(fate, is_from_source(made));
+  Drop drop = dataplane::drop_at(flow, place, frame, mishap);
+  if (fate == Fate::host_lag && place > 0 && place <= flow.hops())
+    drop = dataplane::drop_on(flow, dataplane::on_hop(frame, place - 1), mishap);
+  drop.due_us = frame.release_us + due_us;
+  if (came_us > due_us) drop.came_us = frame.release_us + came_us;
+  return drop;
+}
+
 }  // namespace
 
 void DropNotes::note(const Flow& flow, Message& message, Drop drop) {
+  if (message.label.lapse && (drop.mishap == Mishap::came_late || drop.mishap == Mishap::agent_late))
+    drop = drop_at_lapse(flow, message);
   message.dropped_on = drop.hop;
   // Its sink counts it in the cycle for which the source was called.
   drop.first_release_us = drop.last_release_us = message.label.taken_us;

@@ -2,6 +2,7 @@
 
 // One instance of an attached chain on its way, and its form between agents.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -38,6 +39,16 @@ struct JoinInputs {
   PACKED_FIELDS;
 };
 
+// Where a frame first fell behind its booking, and what it counts as if it is dropped after all.
+struct Lapse {
+  std::uint16_t place = 0;  // that it reached too late
+  Fate fate = Fate::jitter;
+  // From its release. It had not come yet if the second is no later than the first.
+  std::int32_t due_us = 0;
+  std::int32_t came_us = 0;
+  PACKED_FIELDS;
+};
+
 struct Label {
   protocol::Frame frame;  // its `age_us` is the end of the slots that it has just used
   // The release that its source was called for. In a move that may be the other grant's, in the same cycle.
@@ -47,6 +58,7 @@ struct Label {
   JoinInputs inputs;
   // When its picture was taken, counted from `taken_us`, if its source has said so. After a join, that of the oldest.
   std::optional<std::int32_t> exposure_us;
+  std::optional<Lapse> lapse;
   PACKED_FIELDS;
 };
 
@@ -82,6 +94,13 @@ struct Message {
   void drop(Fate fate) {
     label.frame.fate = fate;
     payload = {};
+  }
+  // The times are the plant's.
+  void note_lapse(std::size_t place, Fate fate, Micros due_us, Micros came_us) {
+    const auto age_at = [&](Micros us) {
+      return static_cast<std::int32_t>(std::clamp<Micros>(us - label.frame.release_us, 0, INT32_MAX));
+    };
+    if (!label.lapse) label.lapse = {static_cast<std::uint16_t>(place), fate, age_at(due_us), age_at(came_us)};
   }
 };
 
@@ -139,6 +158,9 @@ StageSet stages_passed(const Flow& flow, const Message& message);
 
 // A hosted device's program runs at its host, and gets or sends the frame itself. So no agent carries its stretch.
 inline bool is_stretch(const Flow::Leg& leg) { return leg.port != nullptr && leg.port->way && leg.port->way->device; }
+
+// Such a camera has sent its frame by the time that its host has it.
+inline bool is_hosted_cameras(const Flow::Leg& leg) { return is_stretch(leg) && leg.inputs == 0; }
 
 inline std::string id_at(const Flow& flow, std::size_t place) { return place < flow.ids.size() ? flow.ids[place] : ""; }
 

@@ -167,6 +167,13 @@ struct ResultAge {
   Micros age_us = 0;
 };
 
+// A sink has been given a result whose frame had fallen behind its booking on that hop.
+struct SavedResult {
+  std::string chain;
+  NodeIndex sink = 0;
+  protocol::HopEnds hop;
+};
+
 // How a source or a stage did on a frame. A turn that the host began too late is not told of.
 struct TurnEnd {
   enum Kind : std::uint8_t {
@@ -241,6 +248,7 @@ struct Report {
   std::vector<Observation> observations;
   std::vector<Shedding> sheddings;
   std::vector<ResultAge> ages;
+  std::vector<SavedResult> saved;
   std::vector<Dropped> drops;
   std::vector<LateAnswer> late_answers;
   std::vector<protocol::HostWord> host_words;

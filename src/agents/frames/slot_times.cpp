@@ -1,6 +1,7 @@
 #include "frames/slot_times.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "dataplane/budget.h"
@@ -48,8 +49,11 @@ Micros sent_early_by(const Flow& flow, const protocol::Frame& frame, Micros slot
   const std::optional<std::int64_t> done = leg.is_paced ? std::int64_t{runs.front().first} + runs.front().count
                                                         : simulator::send(runs, 0, leg.work, framing);
   if (!done) return 0;
-  const Micros booked_us = dataplane::FrameSlots(flow, frame, slot_us).in_plant_time(*done) * slot_us;
-  return std::max<Micros>(0, booked_us - frame.release_us - frame.age_us);
+  const dataplane::FrameSlots slots(flow, frame, slot_us);
+  const Micros sent_us = frame.release_us + frame.age_us;
+  const Micros first_us = slots.in_plant_time(*done) * slot_us;
+  const Micros last_us = slots.in_plant_time(std::int64_t{runs.back().first} + runs.back().count) * slot_us;
+  return std::clamp(sent_us, first_us, std::max(first_us, last_us)) - sent_us;
 }
 
 std::size_t place_of_program(const Flow& flow, std::size_t source) {
@@ -69,6 +73,19 @@ Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::
   for (const std::size_t hop : flow.places[place].next)
     earliest_us = std::min(earliest_us, dataplane::last_chance_on(flow, frame, hop, slot_us));
   return earliest_us;
+}
+
+// A sink is told in order, so a frame that is more than a period behind would hold up the next one's result. A fallback
+// or a standby takes over when a frame misses its booked time, and a join that can do without an input starts then.
+Micros most_late_us(const Flow& flow) {
+  const Spec& spec = *flow.holding.spec;
+  const auto can_spare_an_input = [&](std::size_t stage) {
+    return spec.stages[stage].min_inputs > 0 && inputs_needed(spec, stage) < inputs_of(spec, stage).size();
+  };
+  const bool keeps_its_times =
+      spec.standby || spec.protection != Protection::none ||
+      std::ranges::any_of(std::views::iota(std::size_t{0}, spec.stages.size()), can_spare_an_input);
+  return keeps_its_times ? 0 : std::min<Micros>(flow.period_us, micros(timers::kTimeToHear));
 }
 
 }  // namespace hollowmere::carrier

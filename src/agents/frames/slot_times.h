@@ -24,6 +24,7 @@ Pieces pieces_in(const Flow& flow, std::size_t hop, std::span<const Run> runs, s
                  std::size_t payload_bytes, absl::FunctionRef<Micros(std::int64_t)> start_of);
 
 // How long before the end of its first booked chance a frame has left the link by which it came to its place.
+// Negative by as much as that was after the end of its last.
 Micros sent_early_by(const Flow& flow, const protocol::Frame& frame, Micros slot_us);
 
 // Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
@@ -33,5 +34,8 @@ std::size_t place_of_program(const Flow& flow, std::size_t source);
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
 // The same for a stage's result, but served on every branch that leaves there.
 Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
+
+// How far the flow's frames may fall behind their booking, if their deadline allows. 0 for a chain whose never do.
+Micros most_late_us(const Flow& flow);
 
 }  // namespace hollowmere::carrier

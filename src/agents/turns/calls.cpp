@@ -179,11 +179,12 @@ void explain_lack(Message& message, std::span<const Message> inputs, std::size_t
 
 }  // namespace
 
-void Calls::call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now) {
+void Calls::call_source(const Flow& flow, Message message, Micros finish_us, Micros of_use_us, const Moment& now) {
   const Micros release_us = message.label.taken_us = message.label.frame.release_us;
   const attachment::Program source{attachment::Role::source, flow.places[message.label.frame.hop].node->spec.id,
                                    flow.holding.spec->id};
-  call(flow, source, message, {}, {}, {release_us - flow.period_us / 2, release_us, finish_us}, now);
+  call(flow, source, message, {}, {},
+       {release_us - flow.period_us / 2, release_us, std::max(release_us, finish_us), kNever, of_use_us}, now);
 }
 
 void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
@@ -217,8 +218,9 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   TurnStates states(flow, stage, inputs, witness_);
   const std::size_t returns = flow.holding.spec->stages[stage].state_bytes > 0 ? 1 : 0;
   if (returns > 0 && !inputs.empty()) {
-    const protocol::Frame frame = message.label.frame;
-    (message = inputs.front()).label.frame = frame;
+    const Label label = message.label;
+    (message = inputs.front()).label.frame = label.frame;
+    if (label.lapse) message.label.lapse = label.lapse;
   }
   if (frame_inputs_of(*flow.holding.spec, stage).size() > 1) message.label.inputs = join_inputs_of(flow, stage, inputs);
   if (inputs.size() > 1 && keep_one_instance(message, inputs) + returns < flow.legs[hop].needed)
@@ -231,7 +233,6 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     if (message.is_alive()) message.payload = states.end({}, std::nullopt);
     if (copies && message.is_alive() && message.label.content == Content::stage_skip)
       report_.observations.push_back(subject_at(flow, hop + 1));
-    slow_frames_.note_skip(program, flow.grant().chain, Cycles(flow).length_us(), now.plant);
     report_.turns.push_back({program, flow.grant().chain, message.label.taken_us, Cycles(flow).length_us(),
                              TurnEnd::spared, static_cast<std::uint8_t>(stage + 1)});
     return answered_.push_back({std::move(message)});
@@ -353,17 +354,17 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .exposure_us = message.label.exposure_us,
                      .states = std::move(states),
                      .spec = flow.holding.spec};
-  if (now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
+  if (!is_source) conduct_.note_frame(calls_.at(tags_).job(), now.plant);
+  if (window.is_withheld) calls_.at(tags_).called_us = window.start_us;
+  if (window.is_withheld || now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
   if (!is_source) {
     Call& call = calls_.at(tags_);
     if (quarantine_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
-        slow_frames_.withholds(program, call.frames(), call.between_frames_us(), now.plant) ||
         (window.frames == 0 &&
          shortage_.withholds(program, call.grant, {window.start_us, window.due_us, flow.period_us}, now.plant)))
       return on_done({.tag = tags_, .cause = Cause::failed}, now);
     call.is_on_probation = quarantine_.is_on_probation(program, call.frames());
-    if (may_hang_too_many(call, now) || (window.would_only_harm && conduct_.withholds(call.job(), now.plant)))
-      return on_done({.tag = tags_, .cause = Cause::overran}, now);
+    if (may_hang_too_many(call, now)) return on_done({.tag = tags_, .cause = Cause::overran}, now);
     call.finds_it_sick = track_record_.is_sick(program, now.plant) && !flow.holding.is_repair &&
                          !track_record_.are_proven(program, call.frames());
   }
@@ -373,6 +374,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .instance = {spec.id, plant_time(taken_us), on_host(taken_us, now), period},
                         .stage = key.stage,
                         .finish_by = on_host(window.finish_us, now),
+                        .grace = Duration(std::max<Micros>(0, window.of_use_us - window.finish_us)),
                         .input = message.payload,
                         .output_bytes = static_cast<std::size_t>(program_bytes_of(spec, flow.places[place].message)),
                         .origins = std::move(origins),
@@ -388,20 +390,6 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   seating.lengths.size() > 1 ? seated_[seating].push_back(std::move(turn)) : queue(seating, {&turn, 1}, now);
 }
 
-void Calls::keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now) {
-  std::vector<std::pair<std::int32_t, std::uint64_t>> suspects;  // with their tags
-  for (const attachment::Turn& turn : turns) {
-    const Call& call = calls_.at(turn.tag);
-    if (const auto count = slow_frames_.suspicion_of(call.program, call.frames(), now.plant))
-      suspects.emplace_back(*count, turn.tag);
-  }
-  if (suspects.empty()) return;
-  std::ranges::sort(suspects);
-  calls_.at(suspects.front().second).is_slow_suspect = true;
-  for (const auto& [count, tag] : std::span(suspects).subspan(1)) on_done({.tag = tag, .cause = Cause::failed}, now);
-  std::erase_if(turns, [&](const attachment::Turn& turn) { return calls_.at(turn.tag).fate.has_value(); });
-}
-
 // They fill one batch after another, as the ledger has booked them.
 void Calls::start_batches(const Moment& now) {
   for (auto& [seating, turns] : std::exchange(seated_, {})) {
@@ -411,7 +399,6 @@ void Calls::start_batches(const Moment& now) {
       if (must_wait) on_done({.tag = turn.tag, .cause = Cause::absent}, now);
       return must_wait;
     });
-    keep_one_slow_suspect(turns, now);
     const std::size_t seats = seating.lengths.size();
     for (std::size_t first = 0; first < turns.size(); first += seats)
       queue(seating, std::span(turns).subspan(first, std::min(seats, turns.size() - first)), now);
@@ -454,6 +441,12 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
   const NodeIndex node = calls_.at(batch->first_tag).key.node;
   lanes_[node].take(batch->first_tag, now.plant + own_us);
   std::erase_if(running_, [&](const Running& one) { return !one.batch->is_at_work(now.plant); });
+  const auto is_of_program = [&](const Running& one) {
+    return one.node == node && one.work.program == seating.program.name;
+  };
+  batch->had_no_lane =
+      std::cmp_greater_equal(std::ranges::count(running_, node, &Running::node), lanes_[node].count()) &&
+      std::cmp_less(std::ranges::count_if(running_, is_of_program), processes_of(seating.program));
   running_.push_back({node, {seating.program.name, now.plant + own_us}, batch});
   Crew& crew = crews_[seating.program];
   auto& busy = crew.busy;
@@ -471,13 +464,14 @@ void Calls::start(const Seating& seating, std::span<attachment::Turn> turns, con
   }
   busy.push_back(batch);
   for (attachment::Turn& turn : turns) {
-    if (must_wait) turn.finish_by = std::min(turn.finish_by, on_host(seating.due_us, now));
+    if (must_wait)
+      std::tie(turn.finish_by, turn.grace) =
+          std::pair(std::min(turn.finish_by, on_host(seating.due_us, now)), Duration());
     Call& call = calls_.at(turn.tag);
     call.batch = batch;
     call.grip = Grip::in_hand;
     call.called_us = now.plant;
     batch->has_probationer |= call.is_on_probation;
-    batch->has_slow_suspect |= call.is_slow_suspect;
     batch->is_proven &= track_record_.are_proven(call.program, call.frames());
     batch->run_times.push_back({.chain = turn.instance.chain,
                                 .stage = static_cast<std::uint8_t>(turn.stage - 1),
@@ -501,7 +495,8 @@ bool Calls::waits_for_a_lane(NodeIndex node) const {
 std::vector<Work> Calls::at_work_on(NodeIndex node, const Moment& now) const {
   std::vector<Work> all;
   for (const Running& one : running_) {
-    if (one.node == node && one.batch->is_at_work(now.plant)) all.push_back(one.work);
+    if (one.node != node || !one.batch->is_at_work(now.plant)) continue;
+    all.emplace_back(one.work).is_overdue = one.batch->open == 0;
   }
   return all;
 }
@@ -512,8 +507,8 @@ std::size_t Calls::processes_of(const attachment::Program& program) const {
 }
 
 bool Calls::is_on_probation(const Flow& flow, std::size_t hop) const {
-  const auto [chain, node, stage] = job_on(flow, hop);
-  return quarantine_.is_on_probation(stage_on(flow, hop), {chain, flow.holding.generation, stage});
+  const auto [chain, node, stage, generation] = job_on(flow, hop);
+  return quarantine_.is_on_probation(stage_on(flow, hop), {chain, generation, stage});
 }
 
 // With no slack after a job every call is a little late, so that alone cannot excuse a program which is known to be
@@ -554,6 +549,9 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (fate_of(done.cause, false) == Fate::on_time && !call.states.may_keep(done.kept)) done.cause = Cause::too_large;
   if (done.has_died && done.was_killed && excuse_kill(call, now)) done.has_died = false;
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
+  call.answered_us = now.plant;
+  if (call.fate == Fate::on_time && now.plant > call.finish_us)
+    call.lapse = fate_of(Cause::overran, is_host_to_blame(call, now));
   call.grip = done.is_at_work && !done.is_unread ? Grip::overdue : Grip::none;
   if (done.is_at_work) {
     if (call.batch) call.batch->overdue_until_us = now.plant + kAwaitOverrun;
@@ -609,9 +607,10 @@ void Calls::on_unanswered(const attachment::Unanswered& turn, const Moment& now)
   if (found == calls_.end() || found->second.key.stage == 0) return;
   Call& call = found->second;
   if (turn.is_final) call.grip = call.is_stuck ? Grip::hangs : Grip::none;
+  if (turn.is_final && call.batch) call.batch->overdue_until_us = -kNever;
   // A large process takes longer to go than a turn lasts.
   if (turn.was_killed && excuse_kill(call, now)) return;
-  if (!std::exchange(call.is_stuck, true)) note_overrun(call);
+  call.is_stuck = true;
   if (!call.finds_it_sick) note_casualty(call, turn.is_final ? Casualty::dead : Casualty::stuck, turn.was_killed, now);
 }
 
@@ -636,7 +635,7 @@ void Calls::on_presence(const attachment::Presence& presence) {
   if (presence.program.role != attachment::Role::stage) return;
   quarantine_.note_presence(presence);
   track_record_.forget_sickness(presence.program);
-  slow_frames_.forget(presence.program);
+  for (const auto& [node, lanes] : lanes_) conduct_.end_holds_on(node);
   shortage_.forget(presence.program);
   // Somebody is replacing its processes.
   if (const auto crew = crews_.find(presence.program);
@@ -653,37 +652,26 @@ void Calls::answer(const Call& call, const Label& asked) {
   const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
                           : call.is_nothing                                            ? Content::stage_skip
                                                                                        : Content::frame;
-  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us};
-  answered_.push_back({{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
-}
-
-void Calls::note_overrun(const Call& call) {
-  if (!call.batch) return;
-  if (call.batch->has_slow_suspect && !call.is_slow_suspect)
-    return slow_frames_.note_crowded_out(call.program, call.frames());
-  slow_frames_.note_overrun(call.program, call.frames(), call.is_alone() || call.is_slow_suspect, call.called_us);
+  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us, asked.lapse};
+  Answered& answered = answered_.emplace_back(
+      Answered{{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
+  if (call.lapse)
+    answered.message.note_lapse(is_source ? frame.hop : frame.hop + 1, *call.lapse, call.finish_us, call.answered_us);
 }
 
 void Calls::note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now) {
   if (!call.batch) return;
   if (done.cause != Cause::overran) return shortage_.note_served(call.program, call.grant, now.plant);
-  if (!done.is_at_work) {
-    slow_frames_.note_crowded_out(call.program, call.frames());
-  } else if (call.is_alone() || call.is_slow_suspect) {
-    slow_frames_.note_overdue(call.program, call.frames(), call.called_us);
-  }
   if (!call.batch->waits_for.empty())
     shortage_.note_starved(call.program, call.grant, call.batch->waits_for, now.plant);
 }
 
 void Calls::note_run_time(const Call& call, Duration run_time) {
   if (micros(run_time) <= call.owed_us()) slow_jobs_.erase(call.job());
-  if (call.batch) conduct_.note(call.job(), micros(run_time) - call.batch->own_us, call.is_alone(), call.called_us);
-  if (micros(run_time) <= call.owed_us() || call.fate == Fate::on_time) {
-    slow_frames_.note_in_time(call.program, call.frames(), call.between_frames_us());
-  } else {
-    note_overrun(call);
-  }
+  // A call may have waited for the device that another's overrun still had.
+  if (call.batch && (!call.batch->had_no_lane || micros(run_time) <= call.batch->own_us))
+    conduct_.note(call.job(), micros(run_time) - call.batch->own_us, call.is_alone(),
+                  call.called_us + micros(run_time));
   if (!call.batch || ++call.batch->answered < call.batch->run_times.size()) return;
   for (RunTime& one : call.batch->run_times) {
     one.us = micros(run_time);
@@ -701,7 +689,6 @@ void Calls::sweep(Micros now_plant) {
   swept_us_ = now_plant;
   quarantine_.sweep(now_plant);
   track_record_.sweep(now_plant);
-  slow_frames_.sweep(now_plant);
   conduct_.sweep(now_plant);
   shortage_.sweep(now_plant);
   absl::erase_if(slow_jobs_, [&](const auto& slow) { return slow.second.until_us < now_plant; });
@@ -722,7 +709,6 @@ void Calls::clear() {
   next_start_us_ = kNever;
   quarantine_.clear();
   track_record_.clear();
-  slow_frames_.clear();
   conduct_.clear();
   running_.clear();
   shortage_.clear();

@@ -17,7 +17,6 @@
 #include "turns/lanes.h"
 #include "turns/process_shortage.h"
 #include "turns/quarantine.h"
-#include "turns/slow_frames.h"
 #include "turns/track_record.h"
 #include "turns/turn_states.h"
 
@@ -31,18 +30,20 @@ class Calls {
   struct Window {
     Micros start_us = 0;
     Micros due_us = 0;           // the end of a stage's slots
-    Micros finish_us = 0;        // a later answer is of no use
-    Micros for_all_us = kNever;  // a later answer misses some branch of a graph
+    Micros finish_us = 0;        // a later answer misses the next hop's booking
+    Micros for_all_us = kNever;  // the same for some branch of a graph
+    Micros of_use_us = 0;        // an answer is taken until this time or `finish_us`, whichever is later
     // These two are for a call in free room.
-    Micros early_us = 0;           // how long before its booked start
-    std::size_t frames = 0;        // of its batch, which takes all of this window
-    bool would_only_harm = false;  // see EarlyStarts
+    Micros early_us = 0;       // how long before its booked start; negative if it is late
+    std::size_t frames = 0;    // of its batch, which takes all of this window
+    bool is_withheld = false;  // overruns have left the frame no room
 
-    // An answer is of use for as long as before, but the program is judged by the time that its booking allows it.
-    [[nodiscard]] Window brought_forward(Micros from_us, Micros until_us, std::size_t batch) const {
+    // The program is judged by the time that its booking allows it.
+    [[nodiscard]] Window moved_to(Micros from_us, Micros until_us, std::size_t batch) const {
       const Micros longer_us = std::max<Micros>(0, (until_us - from_us) - (due_us - start_us));
-      const Micros allowed_us = std::min(finish_us, for_all_us) - start_us + longer_us;
-      return {from_us, until_us, finish_us, from_us + allowed_us, start_us - from_us, batch};
+      const Micros allowed_us = from_us + std::min(finish_us, for_all_us) - start_us + longer_us;
+      const Micros told_us = std::max(finish_us, std::min(allowed_us, of_use_us));
+      return {from_us, until_us, told_us, allowed_us, of_use_us, start_us - from_us, batch};
     }
   };
 
@@ -52,7 +53,7 @@ class Calls {
   // The process before this one may have given the flow's sources their turns, up to a period ahead.
   void inherit(const Flow& flow, const Moment& now);
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
-  void call_source(const Flow& flow, Message message, Micros finish_us, const Moment& now);
+  void call_source(const Flow& flow, Message message, Micros finish_us, Micros of_use_us, const Moment& now);
   // The same with what its source has sent in the cycle before, if anything. It gets no turn for this.
   void borrow_frame(const Flow& flow, const protocol::Frame& frame);
   // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
@@ -72,7 +73,7 @@ class Calls {
   [[nodiscard]] std::size_t processes_of(const attachment::Program& program) const;
   // Of the flow's frames at the stage on that hop (Quarantine).
   [[nodiscard]] bool is_on_probation(const Flow& flow, std::size_t hop) const;
-  [[nodiscard]] const Conduct& conduct() const { return conduct_; }
+  [[nodiscard]] Conduct& conduct() { return conduct_; }
 
   void on_done(attachment::Done done, const Moment& now);
   void on_overrun(const attachment::Overrun& overrun, const Moment& now);
@@ -107,14 +108,14 @@ class Calls {
     Micros allowed_us = 0;  // from the hand-over to the end of its slots
     Micros due_us = 0;      // of those that its own frames need, after which the next batch may be booked
     std::uint64_t first_tag = 0;
-    std::size_t open = 0;           // turns that have not ended
-    bool has_probationer = false;   // one of its frames is on probation, and takes the blame for a death
-    bool has_slow_suspect = false;  // the same for an overrun
-    bool is_proven = true;          // all its frames are (TrackRecord)
-    std::int32_t priority = 0;      // the highest of its chains
+    std::size_t open = 0;          // turns that have not ended
+    bool has_probationer = false;  // one of its frames is on probation, and takes the blame for a death
+    bool is_proven = true;         // all its frames are (TrackRecord)
+    std::int32_t priority = 0;     // the highest of its chains
     absl::InlinedVector<GrantId, 1> grants;
     absl::InlinedVector<GrantId, 1> waits_for;  // those of a lower priority that have the process which it needs
     Micros own_us = 0;                          // its declared time
+    bool had_no_lane = false;                   // it had a process at once, but no lane
     Micros overdue_until_us = -kNever;          // its turns are over, but a process is taken to have them until then
 
     [[nodiscard]] bool is_at_work(Micros now_us) const { return open > 0 || now_us <= overdue_until_us; }
@@ -175,7 +176,6 @@ class Calls {
     bool is_on_trial = false;             // a failure is then put down to the new spec, and not to the program
     bool is_on_probation = false;         // see Quarantine
     bool is_stuck = false;                // it has been reported as such
-    bool is_slow_suspect = false;         // it is the only frame of its batch that SlowFrames suspects
     bool is_on_a_spare = false;           // a fallback, a standby or a second copy: its frames reach another node too
     bool follows_an_overdue_one = false;  // an earlier one of these frames had a process when it was called
     Grip grip = Grip::none;
@@ -187,6 +187,8 @@ class Calls {
     Observation subject;                    // names its entry of a checklist
     absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
     std::optional<Fate> fate;
+    std::optional<Fate> lapse;  // its answer has come after `finish_us`, and would have counted as that
+    Micros answered_us = 0;
     bool is_nothing = false;
     attachment::Buffer output;
     std::optional<std::int32_t> exposure_us;  // as in Label
@@ -196,7 +198,7 @@ class Calls {
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     // With a frame rate, that is longer than the period in its key.
     [[nodiscard]] Micros between_frames_us() const { return Cycles(*spec).length_us(); }
-    [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage}; }
+    [[nodiscard]] Job job() const { return {key.chain, key.node, key.stage, key.generation_or_bytes}; }
     [[nodiscard]] Quarantine::Frames frames() const { return {key.chain, key.generation_or_bytes, key.stage}; }
     [[nodiscard]] bool is_alone() const { return batch && batch->grants.size() == 1; }
     [[nodiscard]] bool is_bystander() const { return batch && batch->has_probationer && !is_on_probation; }
@@ -213,8 +215,6 @@ class Calls {
   [[nodiscard]] bool is_host_to_blame(const Call& call, const Moment& now) const;
   bool excuse_kill(const Call& call, const Moment& now);
   void note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now);
-  void keep_one_slow_suspect(std::vector<attachment::Turn>& turns, const Moment& now);
-  void note_overrun(const Call& call);
   void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
   void note_run_time(const Call& call, Duration run_time);
 
@@ -237,7 +237,6 @@ class Calls {
   Micros next_start_us_ = kNever;
   Quarantine quarantine_;
   TrackRecord track_record_;
-  SlowFrames slow_frames_;
   Conduct conduct_;
   ProcessShortage shortage_;
   std::vector<Answered> answered_;

@@ -13,7 +13,8 @@ namespace hollowmere::carrier {
 // A call that has a lane and a process.
 struct Work {
   std::string program;
-  Micros until_us = 0;  // by its declared time, in plant time
+  Micros until_us = 0;      // by its declared time, in plant time
+  bool is_overdue = false;  // its turns are over, so it may never end
 };
 
 // The jobs that are at work on one node's lanes. A job that was started late is still there when the next one's slots
@@ -21,6 +22,7 @@ struct Work {
 class Lanes {
  public:
   void set_count(std::size_t count) { count_ = std::max<std::size_t>(count, 1); }
+  [[nodiscard]] std::size_t count() const { return count_; }
   void take(std::uint64_t job, Micros booked_until_us) { jobs_.push_back({job, booked_until_us}); }
   void leave(std::uint64_t job) {
     std::erase_if(jobs_, [job](const Job& one) { return one.name == job; });

@@ -223,6 +223,15 @@ void print_measured(const json::value& measured) {
   if (has_missed(measured) || std::ranges::any_of(sinks, has_missed)) say("With --misses, this tells when and why.");
 }
 
+void print_saved_late(const json::value& chain) {
+  for (const json::value& saved : client::list_of(chain, "saved_late")) {
+    const std::string node = text_of(saved, "node");
+    say("Saved late: {} fell behind the booking {}, and still met the deadline.",
+        counted(integer_of(saved, "results"), "frame"),
+        node.empty() ? fmt::format("from {} to {}", text_of(saved, "from"), text_of(saved, "to")) : "on " + node);
+  }
+}
+
 void print_ages(const json::value& chain) {
   for (const json::value& ages : client::list_of(chain, "ages")) {
     const auto time = [&](const char* key) { return duration_text(number_of(ages, key)); };
@@ -320,6 +329,7 @@ int explain(const Arguments& arguments) {
   }
   if (field_of(chain, "exposed").is_object()) print_protection(chain);
   if (client) print_measured(field_of(chain, "measured"));
+  print_saved_late(chain);
   print_ages(chain);
   return kOk;
 }

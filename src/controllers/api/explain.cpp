@@ -12,6 +12,7 @@
 #include "api/explain.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/saved_late.h"
 #include "api/sharers.h"
 #include "api/timings.h"
 #include "api/writes.h"
@@ -321,6 +322,7 @@ void answer(Call& call, const ChainPtr& chain, const controller::Reply& cluster)
       add_chain(out, around, *chain);
       add_problems(out, tables, census, *chain);
       add_ages(out, *cluster.cluster, *chain->spec, around.plant);
+      add_saved_late(out, *cluster.cluster, *chain->spec, around.plant);
       add_measured(out, counts.deliveries, *chain->spec, around.plant);
     }));
   });

@@ -14,6 +14,7 @@
 #include "api/counts.h"
 #include "api/parts.h"
 #include "api/routes.h"
+#include "api/saved_late.h"
 #include "api/survey.h"
 #include "api/timings.h"
 
@@ -176,6 +177,15 @@ void add_parts(Exposition& out, const ledger::Tables& tables, const Survey& surv
       .sample(seconds(tables.plant->timing().clock_error_us));
 }
 
+void add_saved_late(Exposition& out, const controller::Cluster& cluster) {
+  constexpr std::size_t kMostChains = 500;
+  const auto all = saved_late_by_chain(cluster);
+  out.counter("chain_saved_late",
+              "Results that met their deadline after their frames had fallen behind their booking.");
+  for (const auto& [chain, results] : std::span(all).first(std::min(all.size(), kMostChains)))
+    out.sample(results, label("chain", chain));
+}
+
 // A plant may have any number of profiles and programs, so only the first of each get series.
 void add_timings(Exposition& out, const std::vector<Comparison>& all) {
   constexpr std::size_t kMostGroups = 50;
@@ -331,6 +341,7 @@ void get_metrics(Call& call) {
       const std::vector<Comparison> timings = compare_timings(reply, census);
       add_timings(out, timings);
       add_run_times_by_node(out, timings, *reply.view->plant);
+      add_saved_late(out, *reply.cluster);
       add_parts(out, *reply.view, *call.context.surveys.recent(*reply.view));
     }
     if (!is_serving(*reply.cluster)) return call.answer(std::move(out).response());

@@ -44,6 +44,10 @@ void keep_own_word(protocol::Timings& timings, const Plant& plant, std::span<con
     return !speaks_for(plant, hosted, one.sink) || !one.recent.is_valid() || one.too_old < 0 ||
            one.too_old > one.recent.samples();
   });
+  std::erase_if(timings.saved_late, [&](const protocol::SavedLate& one) {
+    constexpr std::int64_t kMostResults = std::int64_t{1} << 36;  // so that no sum overflows
+    return !speaks_for(plant, hosted, one.sink) || one.results <= 0 || one.results > kMostResults;
+  });
 }
 
 void keep_own_word(protocol::Misses& misses, const Plant& plant, std::span<const NodeIndex> hosted) {

@@ -35,6 +35,14 @@ class Proof(Walk):
                    for sink, (wanted, deadline_us) in specs.sinks(spec).items()
                    for node, message, paths in ends if (node, message) == (sink, wanted))
 
+    def can_arrive_after(self, spec, grant, sink, age_us):
+        """Whether a frame that keeps to its booking and to the last hop's profile can reach the sink so late."""
+        for hop, _, message in specs.hops(grant):
+            if "node" not in hop and (self.cabling.stops(hop)[-1], message) == (sink, specs.sinks(spec)[sink][0]):
+                last = self._steps(spec, hop, message)[-1]
+                return exceeds(last.jitter, grant["release_us"] + age_us - last.chances[-1][1]) > 0
+        return False
+
     def _profile(self, name):
         return self.cabling.profiles[name] if name else {}
 

@@ -49,6 +49,12 @@ def sinks(spec):
             for sink in spec.get("sinks") or [{"node": spec["sink"]}]}
 
 
+def deliver_at_us(spec, node):
+    """0 if that sink takes each result when it is ready."""
+    own = next((sink for sink in spec.get("sinks", []) if sink["node"] == node), {})
+    return own.get("deliver_at_us") or spec.get("deliver_at_us", 0)
+
+
 def _stages_behind(spec, message):
     return set() if isinstance(message, str) else {message}.union(
         *(_stages_behind(spec, one) for one in inputs(spec, message)))

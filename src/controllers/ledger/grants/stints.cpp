@@ -103,6 +103,9 @@ Micros last_result_us(const Plant& plant, std::span<const Bearer> bearers, const
     const Micros release_us = one.cycles().after(one.cycles().first_release(grant.release_us, end_us), -1);
     if (one.host != stint.host || !one.runs_at(release_us)) continue;
     const Micros wait_us = grant.rate ? grant.rate.wait_us(latest_deadline_us(*one.holding().spec)) : 0;
+    for (const Sink& sink : sinks_of(*one.holding().spec)) {
+      if (sink.node == stint.end.device) last_us = std::max(last_us, release_us + sink.deliver_at_us);
+    }
     for (HopIndex hop = 0; hop < grant.hops.size(); ++hop) {
       const Hop& own = grant.hops[hop];
       if (own.runs.empty() || !own.is_paced() || segment_at(grant.hops, hop).receiver(plant) != stint.end.device)

@@ -5,12 +5,15 @@ from math import inf
 
 from checker import specs
 from checker.faults import DEAF, FAINT, REAL_FRAME_S, begun
+from checker.proof import Proof
 from checker.rules import Violation
 from checker.statuses import is_live, is_switch, present
 
 PROMISE = "every frame"
 # A result that its program took in time may be written down this much later.
 WAKING_US = 20000
+# A result that is held for its sink is given up this long before its deadline, at the latest.
+TAKING_US = 1000
 # Real frames get this long to leave a link that only they cannot bear.
 LEAVING_S = 4
 # A new spec has its deadline and this long to give a good result.
@@ -215,6 +218,39 @@ def healthy_sinks_get_every_result(history):
             yield Violation(PROMISE, f"{_name(result)} is {result['late_us']} us late, and does not say so", stalled)
 
 
+def results_are_no_later_than_booked(history):
+    """Other frames go early or late beside it, and none of them may take its room. A frame rate moves its slots."""
+    proof, by_version = Proof(history.plant), _specs(history)
+    for _, result, story, stall_s in _healthy_steps(history, "result", "sink"):
+        spec = by_version.get((result["chain"], (result["content"] or [None])[0]))
+        if not spec or "rate_hz" in spec or "trigger" in spec or history.faults.during(result["at"] - 1, result["at"], FAINT):
+            continue
+        history.cases["results held against their bookings"] += 1
+        age_us = result["age_us"] - WAKING_US
+        # While two grants have different phases, one may carry the other's frame.
+        grants = [(grant.get("spec", status["spec"]), grant) for status in story for grant in status["grants"]]
+        if (age_us > specs.deliver_at_us(spec, result["node"]) and len({one["release_us"] for _, one in grants}) == 1
+                and not any(status["spec"].get("protection", "none") != "none" for status in story)
+                and not any(proof.can_arrive_after(its, grant, result["node"], age_us) for its, grant in grants)):
+            yield Violation("on time", f"{_name(result)} took {result['age_us']} us, which is later than its booking",
+                            stall_s >= REAL_FRAME_S)
+
+
+def results_are_not_too_early(history):
+    """None comes before its release, or before the time that its sink has asked for. A hosted sink's stretch takes
+    some of that time."""
+    by_version = _specs(history)
+    hosted = {node["id"] for node in history.plant["nodes"] if node.get("host")}
+    for result in history.entries["result"]:
+        if not (spec := by_version.get((result["chain"], (result["content"] or [None])[0]))):
+            continue
+        asked_us = 0 if result["node"] in hosted else specs.deliver_at_us(spec, result["node"])
+        history.cases["results held for their sink"] += asked_us > 0
+        if result["age_us"] < min(asked_us, specs.sinks(spec)[result["node"]][1] - TAKING_US):
+            yield Violation(PROMISE, f"{_name(result)} came {result['age_us']} us after its release, and its sink "
+                            f"asked for {asked_us}")
+
+
 def specs_change_at_one_instance(history):
     """So the versions that a sink gets come in the ledger's order."""
     for stay in _stays(history.entries["result"], "sink"):
@@ -265,6 +301,7 @@ def timed_switches_are_exact(history):
                 break
 
 
-RULES = [payloads_are_true, results_come_once_and_in_order, no_period_has_two_turns, specs_change_at_one_instance]
+RULES = [payloads_are_true, results_come_once_and_in_order, no_period_has_two_turns, specs_change_at_one_instance,
+         results_are_not_too_early]
 TIMED_RULES = [each_frame_is_told, healthy_sources_get_every_turn, healthy_sinks_get_every_result,
-               failed_trials_are_taken_back, timed_switches_are_exact]
+               results_are_no_later_than_booked, failed_trials_are_taken_back, timed_switches_are_exact]
