@@ -2,8 +2,8 @@
 #
 #   make                 build/bin/hollowmere
 #   make demo            the steelworks, through a changeover and crashes
-#   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; then batches;
-#                        then a line on a ring of Linux bridges, or without the bridges if you are not root
+#   make demo-real       real pictures through OpenCV to a Modbus register, through a drain and crashes; single parts;
+#                        batches; a line on a ring of Linux bridges, or without the bridges if you are not root
 #   make devices         the source for GigE Vision and the sink for OPC UA, in build/bin
 #   make test            every test; TESTS=REGEX picks some, and builds only what those need
 #   make test-seeds      the seeded simulation's sets of seeds and its planted bugs, without its scripts
@@ -47,7 +47,7 @@ demo: all
 
 demo-real: all
 	@scripts/setup.sh demo-real
-	failed=0; for demo in 'strip/demo.py $(BUILD)/strip.png' batches/demo.py tracker/demo.py pilot/demo.py; do \
+	failed=0; for demo in 'strip/demo.py $(BUILD)/strip.png' parts/demo.py batches/demo.py tracker/demo.py pilot/demo.py; do \
 	  $(WITH_SDK) examples/$$demo || failed=1; \
 	done; exit $$failed
 

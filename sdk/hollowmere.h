@@ -36,9 +36,23 @@ enum hm_role { HM_SOURCE = 1, HM_STAGE, HM_SINK };
 /* Why a sink got no payload, or a stage lacks an input. */
 enum hm_cause { HM_OK, HM_ABSENT, HM_OVERRAN, HM_FAILED, HM_TOO_LARGE, HM_LATE, HM_LOST, HM_NO_GRANT, HM_NOTHING };
 
-enum { HM_MOST_FRAMES = 64 }; /* in a batch */
+/* What has become of a push. Only with the first two do the sinks hear of the frame. */
+enum hm_uptake {
+  HM_TAKEN,
+  HM_BEYOND_RATE,
+  HM_NOT_RUNNING,
+  HM_FRAME_TOO_LARGE,
+  HM_NO_SUCH_RECIPE,
+  HM_TOO_MANY,
+  HM_TAG_TOO_LONG,
+  HM_BAD_TIME
+};
 
-/* One frame for a source or a stage, or what a sink hears of one period. Its pointers hold until it has been ended. */
+enum { HM_MOST_FRAMES = 64 }; /* in a batch */
+enum { HM_TAG_BYTES = 64, HM_RECIPE_BYTES = 64 };
+
+/* One frame for a source or a stage, or what a sink hears of one period or part. Its pointers hold until it has been
+ * ended. */
 struct hm_turn {
   const char* chain;
   int64_t instance;     /* the release in plant time: it ascends, and is the same on every node */
@@ -51,12 +65,12 @@ struct hm_turn {
   size_t output_capacity;
   enum hm_cause cause;
   int stage;           /* 0 is the source and 1 the first stage. For a sink: the one at fault, or -1 */
-  uint32_t skipped;    /* results just before this one that were left out because the sink was too slow for them */
+  uint32_t skipped;    /* words left out just before this one: the sink was too slow, or a part's tag was lost */
   const char* program; /* for a sink: the stage that made the payload or is at fault, and its node; or empty */
   const char* node;
   size_t origin_count; /* see hm_origin_at() */
   const char* hop;     /* for a sink: where the frame was dropped, as "edge-1" or "sw-1 -> edge-1"; or empty */
-  const char* params;  /* of a turn: its spec's `params` as JSON, or "{}" */
+  const char* params;  /* of a turn: its recipe or its spec's `params` as JSON, or "{}" */
   size_t params_length;
   int64_t taken_us;   /* when the oldest picture behind it was taken, or 0 if no source has said; see hm_done_taken() */
   uint32_t pace_kbps; /* for a hosted camera: the rate on the wire at which it must send this frame; otherwise 0 */
@@ -65,6 +79,10 @@ struct hm_turn {
   size_t state_capacity;
   uint32_t missed; /* frames since that turn which the state knows nothing of */
   int state_reset; /* the state begins anew, and empty. A sink hears this with the first payload after that */
+  /* In a triggered chain, the part's, with a zero byte after it. Then `taken_us` is its trigger, also with a cause.
+   * NULL in a word about the path; see `watches_path`. */
+  const char* tag;
+  size_t tag_length;
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
@@ -91,10 +109,23 @@ struct hm_origin {
  * A batch is several `turn`s in a row, which are answered one by one in any order. A sink gets `result` in place of
  * `turn`. If it takes that late, it at once sets the first byte of the result's output, where there is one. The rest
  * of that is an hm_result_output, if it is so long.
- * A source's `attached` may have an output, of an int64_t, in which the agent keeps what hm_first_turn_us() gives.
+ * A source's `attached` may have an output, which is an hm_source_page or its first field.
+ * A sink may send HM_WATCH, as a uint32_t.
  * The input memory also holds the hm_origin_records.
  * A program may take its turns and results from an hm_ring instead, and answer them there. */
-enum hm_kind { HM_ATTACH = 1, HM_ATTACHED, HM_REFUSED, HM_READY, HM_TURN, HM_DONE, HM_RESULT, HM_BELL };
+enum hm_kind {
+  HM_ATTACH = 1,
+  HM_ATTACHED,
+  HM_REFUSED,
+  HM_READY,
+  HM_TURN,
+  HM_DONE,
+  HM_RESULT,
+  HM_BELL,
+  HM_PUSH,
+  HM_WATCH
+};
+enum hm_subject { HM_OF_PERIOD, HM_OF_PART, HM_OF_PATH };
 enum hm_outcome { HM_MADE, HM_GAVE_UP, HM_HAD_NOTHING, HM_TOOK_LATE };
 enum { HM_VERSION = 1, HM_TEXT_BYTES = 256, HM_MEMORY_BYTES = 1 << 29 };
 /* As `details`: it maps both files whole, whatever their size. Others are given only the first HM_MEMORY_BYTES, and get
@@ -110,7 +141,7 @@ enum { HM_MINDS_LEASES = 1 };
 enum { HM_LONGEST_NAME_PART = 250, HM_SOCKET_NAME_BYTES = 4 * HM_TEXT_BYTES };
 /* A sink that takes longer than a period twice in so many results is too slow. */
 enum { HM_SLOW_AGAIN_WITHIN = 128 };
-enum { HM_OLDEST_FRAME_S = 1800 };
+enum { HM_OLDEST_FRAME_S = 1800, HM_PUSH_PATIENCE_US = 2000000 };
 /* A group hands out nothing unless it has seen so recently that its agent has not hung up. No other agent or process
  * takes over as fast. */
 enum { HM_LOOK_EVERY_US = 200 };
@@ -155,6 +186,25 @@ struct hm_agent_record {
    * answered one of them in time. */
   int64_t taken_us, state_since;
   uint32_t missed, pace_kbps;
+  uint32_t subject, tag_length;
+  char tag[HM_TAG_BYTES + 8];
+};
+
+/* With HM_MADE, the frame lies in the page's room. HM_GAVE_UP is a part without one, and HM_HAD_NOTHING only asks for a
+ * room of that length. The agent answers each in the page, and then sends a bell. */
+struct hm_push_record {
+  uint32_t kind, outcome;
+  uint64_t length;
+  int64_t taken_us;
+  uint64_t tag_length;
+  char tag[HM_TAG_BYTES], recipe[HM_RECIPE_BYTES];
+};
+
+struct hm_source_page {
+  int64_t first_turn_us, served_until_us;
+  uint64_t room_offset, room_bytes; /* in the output memory */
+  uint64_t answers;                 /* so far; it is raised last */
+  uint32_t uptake, pace_kbps;
 };
 
 /* After its lease, another host of the device may have given out later results. The agent changes that time while the
@@ -239,6 +289,10 @@ struct hm_program {
    * program counts as ready, and `unpin` before that memory is unmapped. */
   void (*pin)(const void* memory, size_t bytes);
   void (*unpin)(const void* memory);
+  /* You may set this too. A triggered chain's sink then also gets a word without a tag about four times a second, while
+   * no part comes. Its cause is HM_NOTHING if the path works, HM_ABSENT if the source has gone, and otherwise why not.
+   */
+  int watches_path;
   /* The rest is private. */
   struct hm_ring* ring; /* NULL if the records come on the socket */
   struct hm_desk* desk; /* its own or its group's */
@@ -258,6 +312,7 @@ struct hm_program {
   int64_t clock_offset_us; /* or INT64_MIN if it is not known */
   int64_t retry_at_us;
   const int64_t* first_turn_us;
+  const struct hm_source_page* page;
   void* memory[2];
   size_t memory_bytes[2];
   uint8_t slots[HM_MOST_FRAMES];
@@ -356,6 +411,7 @@ static inline void hm_close(struct hm_program* self) {
   self->ring = NULL;
   self->desk = NULL;
   self->first_turn_us = NULL;
+  self->page = NULL;
   self->taken = self->ended = 0;
   memset(&self->next_answer, 0, sizeof self->next_answer);
   if (self->unpin && self->memory[0] && self->memory[1] && self->attached_by == getpid()) self->unpin(self->memory[0]);
@@ -431,11 +487,15 @@ static inline int hm_keep(struct hm_program* self, const void* data, size_t leng
 /* With the first `length` bytes of its output. */
 static inline void hm_done(struct hm_program* self, size_t length) { hm_end_(self, HM_MADE, length); }
 
-/* The same for a source that knows when its frame was taken, on the clock of hm_now_us(). Returns 0 if that time is
- * over a second ahead or half an hour ago, as one from another clock would be. The frame then goes without it. */
-static inline int hm_done_taken(struct hm_program* self, size_t length, int64_t taken_us) {
+static inline int hm_is_sane_(int64_t taken_us) {
   const int64_t now_us = hm_now_us();
-  const int is_sane = taken_us <= now_us + 1000000 && taken_us >= now_us - (int64_t)HM_OLDEST_FRAME_S * 1000000;
+  return taken_us <= now_us + 1000000 && taken_us >= now_us - (int64_t)HM_OLDEST_FRAME_S * 1000000;
+}
+
+/* As hm_done(), for a source that knows when its frame was taken, on the clock of hm_now_us(). Returns 0 if that time
+ * is over a second ahead or half an hour ago, as one from another clock would be. The frame then goes without it. */
+static inline int hm_done_taken(struct hm_program* self, size_t length, int64_t taken_us) {
+  const int is_sane = hm_is_sane_(taken_us);
   self->next_answer.has_taken = is_sane && self->ended < self->taken;
   self->next_answer.taken_us = taken_us;
   hm_done(self, length);
@@ -566,8 +626,11 @@ static inline void hm_map_(struct hm_program* self, const struct hm_agent_record
   self->problem[0] = 0;
   if (welcome->output_capacity >= sizeof(int64_t))
     self->first_turn_us = (const int64_t*)(const void*)((const char*)self->memory[1] + welcome->output_offset);
+  if (welcome->output_capacity >= sizeof *self->page) self->page = (const struct hm_source_page*)self->first_turn_us;
   if (self->pin) self->pin(self->memory[0], self->memory_bytes[0]);
   hm_send_(self, &ready, self->ring ? sizeof ready : sizeof ready.ready);
+  const uint32_t watch = HM_WATCH;
+  if (self->watches_path) hm_send_(self, &watch, sizeof watch);
 }
 
 /* The agent has hung up, so a spare or another host may have had later instances than those that still wait. */
@@ -668,7 +731,8 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
   const int64_t now_us = record->kind == HM_RESULT ? hm_now_us() : 0;
   self->took_late = record->kind == HM_RESULT && is_good && now_us > record->finish_by_us;
-  if (record->kind == HM_RESULT) self->back_by_us = now_us + record->period_us;
+  /* No part is left out for being late, since its tag still matters. */
+  if (record->kind == HM_RESULT && record->subject == HM_OF_PERIOD) self->back_by_us = now_us + record->period_us;
   turn->chain = record->text;
   turn->instance = record->instance;
   turn->release_us = record->release_us;
@@ -689,7 +753,9 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   turn->hop = self->took_late ? self->attach.node : record->hop_length > 0 ? turn->memory + record->hop_offset : "";
   turn->params = record->params_length > 0 ? turn->memory + record->params_offset : "{}";
   turn->params_length = record->params_length > 0 ? record->params_length : 2;
-  turn->taken_us = turn->cause == HM_OK ? record->taken_us : 0;
+  turn->taken_us = turn->cause == HM_OK || record->subject == HM_OF_PART ? record->taken_us : 0;
+  turn->tag = record->subject == HM_OF_PATH ? NULL : record->tag;
+  turn->tag_length = record->tag_length;
   turn->pace_kbps = record->pace_kbps;
   turn->state = turn->memory + record->state_offset;
   turn->state_length = record->state_length;
@@ -794,6 +860,78 @@ static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, 
 /* The same for one turn or result. The frames of a batch come one after another. */
 static inline int hm_next(struct hm_program* self, struct hm_turn* turn, int timeout_ms) {
   return hm_next_batch(self, turn, 1, timeout_ms);
+}
+
+/* Whether a triggered chain wants this source's frames now. Of a camera's hosts, that holds on one at a time. A source
+ * gets no turns then, but must still call hm_next() while it waits for parts, which keeps it attached. */
+static inline int hm_is_served(const struct hm_program* self) {
+  return self->page && hm_now_us() < __atomic_load_n(&self->page->served_until_us, __ATOMIC_ACQUIRE);
+}
+
+/* For such a source, as a turn's `pace_kbps`. */
+static inline uint32_t hm_pace_kbps(const struct hm_program* self) {
+  return self->page ? __atomic_load_n(&self->page->pace_kbps, __ATOMIC_RELAXED) : 0;
+}
+
+/* Takes what the agent sends next. A turn fails, since its chain has no trigger. Returns 0 if the agent has gone. */
+static inline int hm_hear_agent_(struct hm_program* self, int wait_ms) {
+  const int polled = hm_has_record_(self) ? POLLIN : hm_await_(self, wait_ms);
+  if (polled > 0) hm_receive_(self, polled);
+  hm_come_back_(self, 0);
+  return self->socket >= 0;
+}
+
+static inline enum hm_uptake hm_ask_(struct hm_program* self, const struct hm_push_record* record, int64_t end_us) {
+  const uint64_t answers = self->page->answers;
+  if (hm_send_(self, record, sizeof *record)) {
+    while (hm_now_us() < end_us && hm_hear_agent_(self, hm_ms_until_(end_us))) {
+      if (__atomic_load_n(&self->page->answers, __ATOMIC_ACQUIRE) != answers) return (enum hm_uptake)self->page->uptake;
+    }
+  }
+  if (self->socket >= 0) hm_give_up_(self, "the agent does not answer");
+  return HM_NOT_RUNNING;
+}
+
+/* Sends a copy of one part's frame into a triggered chain, and waits only for the agent to take it. With no `data`, the
+ * sinks hear HM_FAILED for that part. The deadline counts from `taken_us`, which is on the clock of hm_now_us(), or 0
+ * for now. `recipe` names one of the spec's `recipes`, or is NULL. It attaches if it has to. It is not for a group's
+ * members. */
+static inline enum hm_uptake hm_push(struct hm_program* self, const void* data, size_t length, int64_t taken_us,
+                                     const void* tag, size_t tag_length, const char* recipe) {
+  const int64_t now_us = hm_now_us(), end_us = now_us + HM_PUSH_PATIENCE_US;
+  struct hm_push_record record = {
+      HM_PUSH, HM_HAD_NOTHING, data ? length : 0, taken_us ? taken_us : now_us, tag_length, {0}, {0}};
+  if (tag_length > HM_TAG_BYTES) return HM_TAG_TOO_LONG;
+  if (recipe && (!*recipe || strlen(recipe) > HM_RECIPE_BYTES)) return HM_NO_SUCH_RECIPE;
+  if (!hm_is_sane_(record.taken_us)) return HM_BAD_TIME;
+  if (self->group) return HM_NOT_RUNNING;
+  if (tag_length > 0) memcpy(record.tag, tag, tag_length);
+  if (recipe) memcpy(record.recipe, recipe, strlen(recipe));
+  if (self->attached_by != getpid()) hm_close(self);
+  hm_come_back_(self, 0);
+  if (self->socket < 0 || !hm_hear_agent_(self, 0)) hm_connect_(self);
+  while (self->socket >= 0 && !self->memory[1] && hm_now_us() < end_us) hm_hear_agent_(self, hm_ms_until_(end_us));
+  if (!self->page) return HM_NOT_RUNNING;
+  if (record.length > self->page->room_bytes) {
+    const enum hm_uptake uptake = hm_ask_(self, &record, end_us);
+    if (uptake != HM_TAKEN) return uptake;
+    if (record.length > self->page->room_bytes) return HM_TOO_MANY;
+  }
+  if (record.length > 0) memcpy((char*)self->memory[1] + self->page->room_offset, data, length);
+  record.outcome = data ? HM_MADE : HM_GAVE_UP;
+  return hm_ask_(self, &record, end_us);
+}
+
+static inline const char* hm_uptake_text(enum hm_uptake uptake) {
+  static const char* const texts[] = {"the frame is taken",
+                                      "frames come faster than the chain's trigger allows",
+                                      "no chain with a trigger runs here for this source",
+                                      "the frame is larger than the chain's bytes",
+                                      "the chain has no such recipe",
+                                      "too many frames are waiting",
+                                      "the tag is longer than 64 bytes",
+                                      "the time of the trigger is not on the clock of hm_now_us()"};
+  return (size_t)uptake < sizeof texts / sizeof *texts ? texts[uptake] : "unknown";
 }
 
 /* Adds a program that has been opened. It must stay where it is, and gets its turns only through the group from now on.

@@ -28,10 +28,12 @@ import traceback
 import weakref
 from typing import Any, Callable, Collection, ContextManager, Generic, Iterable, Iterator, NamedTuple, TypeVar
 
-__all__ = ["Group", "Program", "Result", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
+__all__ = ["Group", "Program", "Result", "Source", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
 
 _SOURCE, _STAGE, _SINK = 1, 2, 3
-_ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT, _BELL = range(1, 9)
+_ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT, _BELL, _PUSH, _WATCH = range(1, 11)
+_OF_PERIOD, _OF_PART, _OF_PATH = range(3)
+_IS_TAKEN, _BEYOND_RATE, _NOT_RUNNING, _TOO_LARGE, _NO_SUCH_RECIPE, _TOO_MANY = range(6)
 _CAUSES = (None, "absent", "overran", "failed", "too_large", "late", "lost", "no_grant", "nothing")
 _MADE, _GAVE_UP, _HAD_NOTHING, _TOOK_LATE = range(4)
 _VERSION = 1
@@ -45,7 +47,10 @@ _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_HEAD, _ANSWER_REST = struct.Struct("=IIQ"), struct.Struct("=QIIQq")  # a short one ends with its length
 _READY_RECORD = struct.Struct("=IIqQ")
-_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqII")
+_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqIIII72s")
+_PUSH_RECORD, _SOURCE_PAGE = struct.Struct("=IIQqQ64s64s"), struct.Struct("=qqQQQII")
+_TAG_BYTES = _RECIPE_BYTES = 64
+_PUSH_PATIENCE_S, _WARN_EVERY_S = 2, 10
 _LEASE_OFFSET, _RESULT_OUTPUT_BYTES = 8, 16
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
 _OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
@@ -99,6 +104,19 @@ class _Record(NamedTuple):
     taken_us: int
     state_since: int
     missed: int
+    pace_kbps: int
+    subject: int
+    tag_length: int
+    tag: bytes
+
+
+class _Page(NamedTuple):
+    first_turn_us: int
+    served_until_us: int
+    room_offset: int
+    room_bytes: int
+    answers: int
+    uptake: int
     pace_kbps: int
 
 
@@ -161,6 +179,7 @@ class _Connection:
         self.board: _Board | None = None  # None if the records come on the socket
         self.shares_board = self.has_hung_up = self.is_in_batch = False
         self.taken = 0  # from the ring
+        self.page_at: int | None = None  # of a source, in the output memory
         try:
             # A socket's address holds only 108 bytes, so the file is named through a descriptor.
             file = os.open(path, os.O_PATH)
@@ -203,7 +222,7 @@ class _Connection:
             _checked_record_in(data)
 
     def receive(self) -> _Record | None:
-        """A turn or a result, or None for the agent's welcome."""
+        """A turn or a result, or None for the agent's welcome or a bell."""
         if not self.memory:
             self._take_welcome()
             return None
@@ -221,6 +240,9 @@ class _Connection:
                 self._take_bell(self.board)
             return record
         self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
+        if self.unnoted[-1] == _BELL_RECORD:
+            self.unnoted.clear()
+            return None
         record = _checked_record_in(self.unnoted[-1])
         self.owed[record.number] = _GAVE_UP
         self.unnoted.clear()
@@ -244,6 +266,8 @@ class _Connection:
                 raise
             ring = self._take_ring(welcome) if welcome.number and _TAKES_RINGS else b""
             self.socket.send(_ready_record() + ring, socket.MSG_NOSIGNAL)
+            if welcome.output_capacity >= _SOURCE_PAGE.size:
+                self.page_at = welcome.output_offset
             self.is_half_attached = False
         finally:
             for file in files:
@@ -261,6 +285,9 @@ class _Connection:
                 board, self.shares_board = self.group._board, True
         self.board = board
         return _RING_READY_DETAILS.pack(board.number, self.member, 0)
+
+    def page(self) -> _Page | None:
+        return None if self.page_at is None else _Page._make(_SOURCE_PAGE.unpack_from(self.memory[1], self.page_at))
 
     def drop_backlog(self) -> ConnectionError:
         """Gives only the refusal, if any. A spare or another host may have had later instances than those that wait."""
@@ -387,17 +414,26 @@ def _cause(number: int) -> str | None:
     return _CAUSES[number] if number < len(_CAUSES) else "unknown"
 
 
+def _sane(taken_us: int) -> int:
+    if not -_NEWEST_FRAME_US <= now_us() - taken_us <= _OLDEST_FRAME_US:
+        raise ValueError(f"taken_us is {taken_us}, which is over a second ahead or half an hour ago: "
+                         f"it must be on the clock of now_us(), which reads {now_us()}")
+    return int(taken_us)
+
+
 class _Instance:
     chain: str
     instance: int  # the release in plant time: it ascends, and is the same on every node
     release_us: int  # the same instant on this machine
     period_us: int
     taken_us: int | None  # when the oldest picture behind it was taken, if a source has said so
+    tag: bytes | None  # in a triggered chain, the part's; None in a word about the path
 
     def __init__(self, connection: _Connection, record: _Record):
         self.chain, self.instance = record.text.partition(b"\0")[0].decode(), record.instance
         self.release_us, self.period_us = record.release_us, record.period_us
         self.taken_us = record.taken_us or None
+        self.tag = None if record.subject == _OF_PATH else record.tag[:record.tag_length]
         self._origins = connection.copy_at(record.origins_offset, record.origin_count * _ORIGIN_RECORD.size)
         self._connection, self._record = connection, record
 
@@ -440,7 +476,7 @@ class Turn(_Instance):
 
     @functools.cached_property
     def params(self) -> Any:
-        """The `params` of this frame's spec, or an empty dict."""
+        """This frame's recipe, or the `params` of its spec, or an empty dict."""
         return marshal.loads(_parsed_once(self._params))
 
     def keep(self, data: Any) -> None:
@@ -458,10 +494,7 @@ class Turn(_Instance):
 
     def done(self, length: int, taken_us: int | None = None) -> None:
         """Ends the turn with the first `length` bytes of `output`. A source may say when its frame was taken."""
-        if taken_us is not None and not -_NEWEST_FRAME_US <= now_us() - taken_us <= _OLDEST_FRAME_US:
-            raise ValueError(f"taken_us is {taken_us}, which is over a second ahead or half an hour ago: "
-                             f"it must be on the clock of now_us(), which reads {now_us()}")
-        self._connection.answer(self._number, _MADE, length, self._kept, None if taken_us is None else int(taken_us))
+        self._connection.answer(self._number, _MADE, length, self._kept, None if taken_us is None else _sane(taken_us))
 
     def send(self, data: Any, taken_us: int | None = None) -> None:
         """Ends the turn with a copy of any buffer, such as an array. If it does not fit, the sink hears `too_large`."""
@@ -488,13 +521,13 @@ def send_batch(batch: Collection[Turn], rows: Collection[Any]) -> None:
 
 
 class Result(_Instance):
-    """What a sink hears of one period. `payload` is good until the next result is asked for."""
+    """What a sink hears of one period, or of one part. `payload` is good until the next result is asked for."""
     deadline_us: int
     payload: memoryview  # read-only; empty if there is a cause
     cause: str | None  # why there is no payload
     hop: str | None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
-    skipped: int  # results just before this one that were left out because the sink was too slow for them
+    skipped: int  # words left out just before this one: the sink was too slow for them, or a part's tag was lost
     state_reset: bool  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
@@ -509,7 +542,7 @@ class Result(_Instance):
                 connection.memory[1][record.output_offset] = 1
         self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
         self.stage = record.stage if record.stage >= 0 else None
-        self.taken_us = None if self.cause else self.taken_us
+        self.taken_us = None if self.cause and record.subject != _OF_PART else self.taken_us
         self.state_reset = False
 
     @property
@@ -576,7 +609,8 @@ class Program(Generic[_Item]):
     """An endless series of turns or results, for one thread at a time. Asking for the first says that it is ready."""
 
     def __init__(self, item: Callable[[_Connection, _Record], _Item], role: int, node: str, name: str,
-                 directory: str | os.PathLike[str] | None, pin: _Pin = contextlib.nullcontext):
+                 directory: str | os.PathLike[str] | None, pin: _Pin = contextlib.nullcontext,
+                 watches_path: bool = False):
         if max(len(node.encode()), len(name.encode())) > 255:
             raise ValueError("a name is longer than 255 bytes")
         folder = directory or os.environ.get("HOLLOWMERE_DIR") or "/run/hollowmere-agent"
@@ -586,7 +620,7 @@ class Program(Generic[_Item]):
         self._item: Callable[[_Connection, _Record], _Item] = item
         self._attach = _ATTACH_RECORD.pack(_ATTACH, _VERSION, role, _DETAILS, node.encode(), name.encode())
         self._connection: _Connection | None = None
-        self._pin = pin
+        self._pin, self._watches_path = pin, watches_path
         self._group: Group | None = None
         self._retry_at = 0.0
         self._is_too_slow = self._has_had_turn = False
@@ -662,10 +696,13 @@ class Program(Generic[_Item]):
     def _receive(self, connection: _Connection, whole_batch: bool, end: float) -> list[_Item] | None:
         """Empty after the welcome, and None after a result that another host may have overtaken."""
         items = []
+        is_welcome = not connection.memory
         while record := connection.receive():
             items.append(self._item(connection, record))
             if not (whole_batch and record.frames_after and connection.wait(_REST_OF_BATCH_MS)):
                 break
+        if is_welcome and self._watches_path:
+            connection.socket.send(struct.pack("=I", _WATCH), socket.MSG_NOSIGNAL)
         self.problem = None
         if not items or not isinstance(items[0], Result):
             return items
@@ -674,7 +711,9 @@ class Program(Generic[_Item]):
             for number in list(connection.owed):
                 connection.answer(number, _TOOK_LATE)
             return None
-        self._is_too_slow, self._back_by_us = False, now_us() + result.period_us
+        # No part is left out for being late, since its tag still matters.
+        self._is_too_slow = False
+        self._back_by_us = now_us() + result.period_us if result._record.subject == _OF_PERIOD else None
         # A sink may not get the first result of a new state, so it is told with the first payload that it does get.
         self._last_reset = result._record.state_since or self._last_reset
         if not result.cause:
@@ -696,6 +735,100 @@ class Program(Generic[_Item]):
         self.problem = problem
         self._retry_at = time.monotonic() + _RETRY_S
         self.close()
+
+
+class Source(Program[Turn]):
+    """A chain with a period gives its source turns. One with a `trigger` takes what its source pushes."""
+    _warn_at = 0.0
+
+    def wait(self, timeout: float | None = None) -> bool:
+        """Attaches, and waits until a triggered chain wants this source's frames. False after `timeout` seconds.
+
+        Of a camera's hosts, that holds on one at a time. Call it now and then while no part comes, so that the source
+        is back soon after its agent has restarted."""
+        end = time.monotonic() + (1e9 if timeout is None else timeout)
+        self.next(0)
+        while not (page := self._page()) or page.served_until_us <= now_us():
+            if time.monotonic() >= end:
+                return False
+            self.next(min(0.005, max(0, end - time.monotonic())))
+        return True
+
+    @property
+    def pace_kbps(self) -> int:
+        """As a turn's, for a triggered source."""
+        page = self._page()
+        return page.pace_kbps if page else 0
+
+    def push(self, data: Any, taken_us: int | None = None, tag: bytes = b"", recipe: str | None = None) -> bool:
+        """Sends a copy of one part's frame, which may be any buffer. With None, the sinks hear `failed` for that part.
+
+        The deadline counts from `taken_us`, or from this call. `recipe` names one of the spec's `recipes`.
+        Returns whether the sinks will hear of it, which they do not if the chain does not run here. Nor do they after a
+        ValueError, for a tag, a recipe, a time or a size that the chain cannot have."""
+        taken_us = now_us() if taken_us is None else _sane(taken_us)
+        if not isinstance(tag, (bytes, bytearray, memoryview)) or not isinstance(recipe, (str, type(None))):
+            raise TypeError(f"a tag must be bytes and a recipe a str or None, not {tag!r} and {recipe!r}")
+        tag, name = bytes(tag), (recipe or "").encode()
+        if len(tag) > _TAG_BYTES:
+            raise ValueError(f"the tag has {len(tag)} bytes; the limit is {_TAG_BYTES}")
+        view = memoryview(b"" if data is None else data)
+        uptake = _NO_SUCH_RECIPE
+        if recipe is None or (0 < len(name) <= _RECIPE_BYTES and 0 not in name):
+            record = functools.partial(_push_record, view.nbytes, taken_us, tag, name)
+            uptake = self._push(view, record, _GAVE_UP if data is None else _MADE)
+        if uptake == _NO_SUCH_RECIPE:
+            raise ValueError(f"the chain has no recipe {recipe!r}")
+        if uptake == _TOO_LARGE:
+            raise ValueError(f"a frame of {view.nbytes} bytes is larger than the chain's `bytes`")
+        if uptake != _IS_TAKEN and time.monotonic() >= self._warn_at:
+            self._warn_at = time.monotonic() + _WARN_EVERY_S
+            _log.warning("%s: %s", self.path, "no chain with a trigger runs here for this source"
+                         if uptake == _NOT_RUNNING else "frames come faster than the chain's trigger allows")
+        return uptake in (_IS_TAKEN, _BEYOND_RATE)
+
+    def _page(self) -> _Page | None:
+        return self._connection.page() if self._connection else None
+
+    def _push(self, view: memoryview, record: Callable[[int], bytes], outcome: int) -> int:
+        end = time.monotonic() + _PUSH_PATIENCE_S
+        self.next(0)
+        self._retry_at = 0
+        while not self._page() and time.monotonic() < end:
+            self.next(0.001)
+            if not self._connection:
+                return _NOT_RUNNING
+        connection, page = self._connection, self._page()
+        if not connection or not page:
+            return _NOT_RUNNING
+        try:
+            if view.nbytes > page.room_bytes:
+                page = self._ask(connection, page, record(_HAD_NOTHING), end)
+                if view.nbytes > page.room_bytes:
+                    return page.uptake or _TOO_MANY
+            _copy(view, connection.memory[1][page.room_offset:])
+            return self._ask(connection, page, record(outcome), end).uptake
+        except OSError as error:
+            self._give_up(error)
+            return _NOT_RUNNING
+
+    def _ask(self, connection: _Connection, before: _Page, record: bytes, end: float) -> _Page:
+        """A turn that comes meanwhile fails, since its chain has no trigger."""
+        connection.is_half_attached = True  # so after an error from a signal's handler, it attaches anew
+        connection.socket.send(record, socket.MSG_NOSIGNAL)
+        while time.monotonic() < end:
+            if connection.has_record() or connection.wait(max(0, end - time.monotonic()) * 1000):
+                connection.receive()
+                connection.answer_the_rest()
+            # The count is raised last, so the rest is read once more.
+            if (connection.page() or before).answers != before.answers:
+                connection.is_half_attached = False
+                return connection.page() or before
+        raise ConnectionError("the agent does not answer")
+
+
+def _push_record(length: int, taken_us: int, tag: bytes, recipe: bytes, outcome: int) -> bytes:
+    return _PUSH_RECORD.pack(_PUSH, outcome, length, taken_us, len(tag), tag, recipe)
 
 
 class Group:
@@ -854,9 +987,9 @@ _groups: weakref.WeakSet[Group] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_leave_to_parent)
 
 
-def source(device: str, chain: str, directory: str | os.PathLike[str] | None = None) -> Program[Turn]:
+def source(device: str, chain: str, directory: str | os.PathLike[str] | None = None) -> Source:
     """`directory` is the cluster's. By default it uses $HOLLOWMERE_SOCKET, $HOLLOWMERE_DIR or the packaged agent."""
-    return Program(Turn, _SOURCE, device, chain, directory)
+    return Source(Turn, _SOURCE, device, chain, directory)
 
 
 def stage(node: str, program: str, directory: str | os.PathLike[str] | None = None,
@@ -867,5 +1000,8 @@ def stage(node: str, program: str, directory: str | os.PathLike[str] | None = No
     return Program(Turn, _STAGE, node, program, directory, pin)
 
 
-def sink(device: str, chain: str, directory: str | os.PathLike[str] | None = None) -> Program[Result]:
-    return Program(Result, _SINK, device, chain, directory)
+def sink(device: str, chain: str, directory: str | os.PathLike[str] | None = None,
+         watch_path: bool = False) -> Program[Result]:
+    """With `watch_path`, a triggered chain's sink also gets a word without a tag about four times a second, while no
+    part comes. Its cause is `nothing` if the path works, `absent` if the source has gone, and otherwise why not."""
+    return Program(Result, _SINK, device, chain, directory, watches_path=watch_path)

@@ -12,7 +12,8 @@
 
 static const char usage[] =
     "Usage: hollowmere-gige-source --node DEVICE --chain ID --camera ADDRESS [OPTION]...\n"
-    "Sends the pictures of a GigE Vision camera into a chain.\n\n"
+    "Sends the pictures of a GigE Vision camera into a chain. If that has a `trigger`, each goes as soon as it has\n"
+    "come, and its tag is the camera's number for it, in 8 bytes.\n\n"
     "  --node DEVICE      The camera's id in the plant\n"
     "  --chain ID         The chain\n"
     "  --camera ADDRESS   The camera's IPv4 address\n"
@@ -42,6 +43,8 @@ enum { LEAST_SILENCE_US = 100000 };
 enum { NEXT_TURN_US = 20000 };
 /* The camera is taken so long before its first turn, and twice the time of its set-up. */
 enum { READY_AHEAD_US = 100000, LOOK_FOR_TURNS_EVERY_MS = 5 };
+/* The sinks hear of at most so many pictures in a row that were lost whole. */
+enum { MOST_LOST_PICTURES = 256 };
 /* What Ethernet adds to each IP packet on the wire, with a VLAN tag, the preamble and the gap. */
 enum { FRAME_OVERHEAD = 42 };
 
@@ -471,6 +474,44 @@ static void serve_turn(struct hm_program* source, const struct hm_turn* turn, st
   (options->triggers ? send_triggered : send_waiting)(source, turn, camera);
 }
 
+/* Without a picture, the sinks hear that the part has failed. */
+static void push_part(struct hm_program* source, guint64 id, ArvBuffer* picture, int64_t taken_us) {
+  size_t bytes = 0;
+  const void* data = picture ? arv_buffer_get_data(picture, &bytes) : NULL;
+  const guint64 tag = GUINT64_TO_LE(id);
+  const enum hm_uptake uptake = hm_push(source, data, bytes, taken_us, &tag, sizeof tag, NULL);
+  if (uptake != HM_TAKEN) complain(hm_uptake_text(uptake));
+  if (uptake == HM_FRAME_TOO_LARGE) push_part(source, id, NULL, taken_us);
+}
+
+/* For a chain with a trigger. The agent holds a burst, so no picture waits here. */
+static void push_next_picture(struct hm_program* source, struct camera* camera) {
+  const struct options* options = camera->options;
+  if (options->triggers)
+    quit(BAD_INPUT, "the chain has a trigger, so the camera's own input must fire it: leave out --trigger");
+  const int64_t until_us = hm_now_us() + LOOK_FOR_TURNS_EVERY_MS * 1000;
+  if (!has_control(camera) && !take_camera(camera, until_us)) {
+    complain("another program controls the camera");
+    return sleep_until(until_us);
+  }
+  keep_pace(camera, hm_pace_kbps(source), options->link_mbps);
+  start_camera(camera);
+  ArvBuffer* picture = await_picture(camera, until_us);
+  if (!picture) return;
+  const guint64 last_id = camera->last_id;
+  const int64_t taken_us = exposed_at(&camera->arrivals, picture, camera->exposure_us);
+  if (!note_id(camera, picture)) {
+    complain("pictures were lost");
+    const guint64 lost = camera->last_id > last_id ? camera->last_id - last_id - 1 : camera->last_id + 0xfffe - last_id;
+    for (guint64 id = last_id + 1; id <= last_id + MIN(lost, MOST_LOST_PICTURES); ++id)
+      push_part(source, camera->last_id > last_id ? id : (id - 1) % 0xffff + 1, NULL, taken_us);
+  }
+  const int is_whole = arv_buffer_get_status(picture) == ARV_BUFFER_STATUS_SUCCESS;
+  if (!is_whole) complain("a picture has lost packets; check the cable, the packet size and net.core.rmem_max");
+  push_part(source, camera->last_id, is_whole ? picture : NULL, taken_us);
+  arv_stream_push_buffer(camera->stream, picture);
+}
+
 /* The next turn comes at this one's release, or up to a period later in a move. */
 static int64_t turns_end_at(const struct hm_turn* turn) {
   return MAX(turn->release_us + 2 * turn->period_us, hm_now_us() + LEAST_SILENCE_US);
@@ -505,7 +546,12 @@ int main(int count, char** arguments) {
   signal(SIGINT, stop);
   struct hm_turn turn, last = {0};
   for (int64_t leave_at_us = 0, ready_for_us = 0; !is_stopping;) {
-    if (!hm_next(&source, &turn, camera.stream ? 2 : LOOK_FOR_TURNS_EVERY_MS)) {
+    const int is_pushing = hm_is_served(&source);
+    if (is_pushing) {
+      push_next_picture(&source, &camera);
+      leave_at_us = hm_now_us() + NEXT_TURN_US;
+    }
+    if (!hm_next(&source, &turn, is_pushing ? 0 : camera.stream ? 2 : LOOK_FOR_TURNS_EVERY_MS)) {
       if (source.problem[0]) complain(source.problem);
       if (camera.stream && (source.problem[0] || hm_now_us() > leave_at_us)) {
         camera.is_offered = has_control(&camera) && leave_at_us < camera.turns_end_us;

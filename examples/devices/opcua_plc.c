@@ -155,6 +155,10 @@ static int is_byte_string(const UA_Variant* value) {
   return UA_Variant_hasScalarType(value, &UA_TYPES[UA_TYPES_BYTESTRING]);
 }
 
+static int is_text(const UA_Variant* value) {
+  return is_byte_string(value) || UA_Variant_hasScalarType(value, &UA_TYPES[UA_TYPES_STRING]);
+}
+
 static size_t bytes_of(const UA_Variant* value) {
   return is_byte_string(value) ? 0 : value->type->memSize * (UA_Variant_isScalar(value) ? 1 : value->arrayLength);
 }
@@ -182,9 +186,12 @@ static void look_up_variables(struct plc* plc, const struct options* options) {
     const UA_StatusCode status = read_variable(plc, index, value);
     if (status != UA_STATUSCODE_GOOD) quit(BAD_INPUT, "cannot read %s: %s", name, UA_StatusCode_name(status));
     const unsigned kind = value->type ? value->type->typeKind : UA_DATATYPEKIND_VARIANT;
-    if (index >= options->values) {
-      if (kind < UA_DATATYPEKIND_SBYTE || kind > UA_DATATYPEKIND_UINT64 || !UA_Variant_isScalar(value))
-        quit(BAD_INPUT, "%s must be an integer", name);
+    const int is_integer =
+        kind >= UA_DATATYPEKIND_SBYTE && kind <= UA_DATATYPEKIND_UINT64 && UA_Variant_isScalar(value);
+    if (index < options->first_value) {
+      if (!is_integer && !is_text(value)) quit(BAD_INPUT, "%s must be an integer, a String or a ByteString", name);
+    } else if (index >= options->values) {
+      if (!is_integer) quit(BAD_INPUT, "%s must be an integer", name);
     } else if (kind > UA_DATATYPEKIND_DOUBLE && !(is_byte_string(value) && index + 1 == options->values)) {
       quit(BAD_INPUT, "%s must be a Boolean, a number or an array of those. Only the last may be a ByteString", name);
     } else {
@@ -212,12 +219,26 @@ uint64_t read_integer(struct plc* plc, enum integer which) {
 
 int takes_length(const struct plc* plc, size_t length) {
   const size_t values = plc->options->values;
-  const int takes_the_rest = values == 0 || is_byte_string(&plc->writes[values - 1].value.value);
+  const int takes_the_rest =
+      values == plc->options->first_value || is_byte_string(&plc->writes[values - 1].value.value);
   return takes_the_rest ? length >= plc->result_bytes : length == plc->result_bytes;
 }
 
+/* An integer takes its first bytes, so a count wraps around. */
+static void fill_tag(UA_Variant* variable, const struct hm_turn* part) {
+  const size_t length = part ? part->tag_length : 0;
+  if (is_text(variable)) {
+    const UA_ByteString tag = {length, length ? (UA_Byte*)part->tag : UA_EMPTY_ARRAY_SENTINEL};
+    UA_ByteString_clear(variable->data);
+    if (UA_ByteString_copy(&tag, variable->data) != UA_STATUSCODE_GOOD) quit(LOST_SERVER, "out of memory");
+    return;
+  }
+  for (size_t byte = 0; byte < bytes_of(variable); ++byte)
+    ((char*)variable->data)[byte] = byte < length ? part->tag[byte] : 0;
+}
+
 static void fill_values(struct plc* plc, size_t values, const UA_Byte* result, size_t length) {
-  for (size_t index = 0, at = 0; index < values; ++index) {
+  for (size_t index = plc->options->first_value, at = 0; index < values; ++index) {
     UA_Variant* value = &plc->writes[index].value.value;
     UA_Byte* bytes = value->data;
     for (size_t byte = 0; byte < bytes_of(value); ++byte, ++at) {
@@ -341,9 +362,11 @@ static enum outcome write_variables(struct plc* plc, size_t first, size_t count,
   return outcome;
 }
 
-enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, size_t length) {
+enum outcome write_verdict(struct plc* plc, uint64_t cause, const struct hm_turn* part, const void* result,
+                           size_t length) {
   const size_t values = plc->options->values;
   const UA_Variant* variable = &plc->writes[values].value.value;
+  if (plc->options->first_value > 0) fill_tag(&plc->writes[0].value.value, part);
   fill_values(plc, values, result, length);
   memcpy(variable->data, &cause, bytes_of(variable));
   const enum outcome outcome = write_variables(plc, 0, values + 1, length > plc->longest_written);

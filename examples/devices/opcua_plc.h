@@ -14,7 +14,8 @@ enum { SESSION_MS = 500 };
 struct options {
   const char *node, *chain, *server, *certificate, *key, *trust, *uri, *user;
   const char* variables[MOST_VALUES + 2];
-  size_t values; /* so many come before the cause and the counter */
+  size_t values;      /* so many come before the cause and the counter */
+  size_t first_value; /* 1 if the first of those takes the tag */
 };
 
 struct plc {
@@ -40,8 +41,10 @@ __attribute__((format(printf, 2, 3), noreturn)) void quit(int status, const char
 void open_plc(struct plc* plc, const struct options* options);
 uint64_t read_integer(struct plc* plc, enum integer which);
 int takes_length(const struct plc* plc, size_t length);
-/* Writes the values and the cause. Without a result, which is NULL, all values become zero. */
-enum outcome write_verdict(struct plc* plc, uint64_t cause, const void* result, size_t length);
+/* Writes the tag, the values and the cause. Without a result, which is NULL, all values become zero, and so does the
+ * tag without a part. */
+enum outcome write_verdict(struct plc* plc, uint64_t cause, const struct hm_turn* part, const void* result,
+                           size_t length);
 /* Whether the values and the cause are still those that this program wrote last. */
 int holds_last_verdict(struct plc* plc);
 enum outcome write_counter(struct plc* plc, uint64_t count);

@@ -1,4 +1,5 @@
-/* A sink that writes each period's result to a PLC's OPC UA server, with open62541. docs/devices.md is the guide.
+/* A sink that writes each period's or part's result to a PLC's OPC UA server, with open62541. docs/devices.md is the
+ * guide.
  *
  * It ends when it cannot write, so that no result counts as delivered which the PLC never got. systemd starts it again.
  * A PLC with several hosts has a copy on each. They know of each other by the PLC's counter, and by the lease that
@@ -21,6 +22,7 @@ static const char usage[] =
     "  --value VARIABLE     Takes the next bytes of the result, as many as its type has; may be repeated\n"
     "  --cause VARIABLE     An integer: 0 with a result, and otherwise why there is none\n"
     "  --counter VARIABLE   An integer that goes up by one with each write\n"
+    "  --tag VARIABLE       For a chain with a trigger: an integer, a String or a ByteString for each part's tag\n"
     "  --certificate FILE   Sign and encrypt, with this certificate of the sink's own. Needs --key and --trust\n"
     "  --key FILE           Its private key\n"
     "  --trust FILE         The server's certificate\n"
@@ -40,6 +42,8 @@ enum { TAKEOVER_US = 200000, MARGIN_US = 10000 };
 static const enum hm_cause claim = HM_NO_GRANT;
 /* Results pile up while a copy takes over. It waits no longer than it can make up in so many periods. */
 enum { CATCH_UP_PERIODS = 20 };
+/* Between parts, the agent says about so often how the path does. */
+enum { PATH_WORDS_EVERY_US = 250000 };
 enum { MOST_READS = 3, MOST_TRIES = 5 };
 
 /* What the PLC is told with one move of its counter. */
@@ -47,6 +51,7 @@ struct word {
   enum hm_cause cause;
   uint32_t periods;             /* that it stands for, and adds to the counter */
   const struct hm_turn* result; /* with which the agent has given it, or NULL for a word of the sink's own */
+  const struct hm_turn* part;   /* whose tag it has, or NULL */
 };
 
 struct writer {
@@ -61,6 +66,7 @@ struct writer {
   enum hm_cause held_cause; /* of this copy's word in the PLC; HM_OK also for another copy's */
   int64_t last_instance, period_us; /* of the last result; the period is 0 before the first */
   uint32_t untold;                  /* periods since this copy last got the chain, of which the PLC has not heard */
+  enum hm_cause path_cause;         /* that the PLC has of a triggered chain's path since the last part, or HM_OK */
   int is_spare;                     /* another copy has moved the counter since this one did */
   int64_t other_seen_us;            /* when this copy last saw that */
   int64_t successor_seen_us;        /* the same, if the other copy may have had later results than this one */
@@ -81,22 +87,16 @@ static void complain(const char* words) {
 
 static struct options read_options(int count, char** arguments) {
   struct options options = {.uri = "urn:hollowmere:opcua-sink"};
-  const char *cause = NULL, *counter = NULL;
-  const char** texts[] = {&options.node,        &options.chain, &options.server, &cause,       &counter,
-                          &options.certificate, &options.key,   &options.trust,  &options.uri, &options.user};
-  static const struct option known[] = {{"node", 1, NULL, 0},
-                                        {"chain", 1, NULL, 0},
-                                        {"server", 1, NULL, 0},
-                                        {"cause", 1, NULL, 0},
-                                        {"counter", 1, NULL, 0},
-                                        {"certificate", 1, NULL, 0},
-                                        {"key", 1, NULL, 0},
-                                        {"trust", 1, NULL, 0},
-                                        {"uri", 1, NULL, 0},
-                                        {"user", 1, NULL, 0},
-                                        {"value", 1, NULL, 'v'},
-                                        {"help", 0, NULL, 'h'},
-                                        {0}};
+  const char *cause = NULL, *counter = NULL, *tag = NULL;
+  const char** texts[] = {&options.node, &options.chain, &options.server, &cause,        &counter, &options.certificate,
+                          &options.key,  &options.trust, &options.uri,    &options.user, &tag};
+  static const struct option known[] = {{"node", 1, NULL, 0},    {"chain", 1, NULL, 0},
+                                        {"server", 1, NULL, 0},  {"cause", 1, NULL, 0},
+                                        {"counter", 1, NULL, 0}, {"certificate", 1, NULL, 0},
+                                        {"key", 1, NULL, 0},     {"trust", 1, NULL, 0},
+                                        {"uri", 1, NULL, 0},     {"user", 1, NULL, 0},
+                                        {"tag", 1, NULL, 0},     {"value", 1, NULL, 'v'},
+                                        {"help", 0, NULL, 'h'},  {0}};
   for (int letter, index; (letter = getopt_long(count, arguments, "h", known, &index)) != -1;) {
     if (letter == 0) *texts[index] = optarg;
     if (letter == 'v' && options.values == MOST_VALUES) quit(BAD_INPUT, "at most %d values fit", MOST_VALUES);
@@ -111,6 +111,11 @@ static struct options read_options(int count, char** arguments) {
     quit(BAD_INPUT, "give --certificate, --key and --trust together");
   if (options.user && (!options.certificate || !getenv("OPCUA_PASSWORD")))
     quit(BAD_INPUT, "--user needs $OPCUA_PASSWORD, and --certificate so that nobody can read that");
+  if (tag && options.values == MOST_VALUES) quit(BAD_INPUT, "at most %d values fit beside a tag", MOST_VALUES - 1);
+  if (tag) {
+    memmove(options.variables + 1, options.variables, options.values++ * sizeof *options.variables);
+    options.variables[options.first_value++] = tag;
+  }
   options.variables[options.values] = cause;
   options.variables[options.values + 1] = counter;
   return options;
@@ -180,10 +185,10 @@ static int may_write(const struct writer* writer, const struct word* word) {
 }
 
 /* Waits until the PLC has had its time for the last word, whoever wrote it, and returns whether this one may follow. A
- * cause may follow the same cause at once, since the PLC reads the same from both. */
+ * cause may follow the same cause at once, since the PLC reads the same from both, unless they have tags. */
 static int await_plc(struct writer* writer, const struct word* word) {
   for (;;) {
-    const int must_hold = word->cause == HM_OK || word->cause != writer->held_cause;
+    const int must_hold = word->cause == HM_OK || word->cause != writer->held_cause || writer->plc.options->first_value;
     if (must_hold) sleep_until(writer->held_until_us - writer->request_us);
     const int has_changed = read_counter(writer, word->result);
     if (!may_write(writer, word) || (has_changed && !word->result)) return 0;
@@ -220,8 +225,8 @@ static int meets_other_copy(struct writer* writer, const struct word* word) {
   return 0;
 }
 
-static enum outcome write_cause(struct plc* plc, enum hm_cause cause) {
-  const enum outcome outcome = write_verdict(plc, cause, NULL, 0);
+static enum outcome write_cause(struct plc* plc, const struct word* word) {
+  const enum outcome outcome = write_verdict(plc, word->cause, word->part, NULL, 0);
   if (outcome == REFUSED) quit(LOST_SERVER, "%s", plc->refusal);
   return outcome;
 }
@@ -229,7 +234,7 @@ static enum outcome write_cause(struct plc* plc, enum hm_cause cause) {
 /* Returns whether the PLC has the word's values and cause. If it must not act on them, the word gets a cause instead.
  */
 static int write_values(struct plc* plc, struct word* word) {
-  if (word->cause != HM_OK) return write_cause(plc, word->cause) == WRITTEN;
+  if (word->cause != HM_OK) return write_cause(plc, word) == WRITTEN;
   const struct hm_turn* result = word->result;
   if (!takes_length(plc, result->input_length)) {
     char words[100];
@@ -239,7 +244,7 @@ static int write_values(struct plc* plc, struct word* word) {
     word->cause = HM_FAILED;
     return 0;
   }
-  const enum outcome outcome = write_verdict(plc, HM_OK, result->input, result->input_length);
+  const enum outcome outcome = write_verdict(plc, HM_OK, word->part, result->input, result->input_length);
   if (outcome == REFUSED) {
     complain(plc->refusal);
     word->cause = HM_FAILED;
@@ -319,7 +324,7 @@ static void await_former_copy(struct writer* writer, const struct hm_turn* resul
     sleep_until(MIN(writer->held_until_us + 2 * request_us + MARGIN_US, late_us));
     is_writing = read_counter(writer, result);
     if (is_writing) continue;
-    if (hm_now_us() > last_claim_us || write_verdict(&writer->plc, claim, NULL, 0) == REFUSED) return;
+    if (hm_now_us() > last_claim_us || write_verdict(&writer->plc, claim, NULL, NULL, 0) == REFUSED) return;
     sleep_until(hm_now_us() + word_us + 2 * request_us);
     if (read_integer(&writer->plc, CAUSE) == claim) return;
     is_writing = 1;
@@ -336,22 +341,41 @@ static void take_over(struct writer* writer, const struct hm_turn* result) {
   writer->in_step_us = hm_now_us();
 }
 
-/* An agent tells its sink of every period. So another copy can have had the chain in between only if one is missing.
- * Returns whether the PLC has got the result as it is. */
+/* An agent tells its sink of every period, or of the path between parts. So another copy can have had the chain in
+ * between only if such a word is missing. */
+static int follows_gap(const struct writer* writer, const struct hm_turn* result) {
+  const int64_t gap_us = ((int64_t)result->skipped + 2) * MAX(result->period_us, writer->period_us) +
+                         (writer->sink->watches_path ? PATH_WORDS_EVERY_US : 0);
+  return writer->period_us == 0 || result->instance - writer->last_instance >= gap_us;
+}
+
+/* Returns whether the PLC has got the result as it is. */
 static int write_result(struct writer* writer, const struct hm_turn* result) {
-  const int64_t gap_us = ((int64_t)result->skipped + 2) * MAX(result->period_us, writer->period_us);
-  const int is_after_gap = writer->period_us == 0 || result->instance - writer->last_instance >= gap_us;
+  const int is_after_gap = follows_gap(writer, result);
+  writer->path_cause = HM_OK;
   writer->last_instance = result->instance;
   writer->period_us = result->period_us;
   writer->plc.result = result;
   if (is_after_gap) take_over(writer, result);
   writer->untold += result->skipped;
-  if (writer->untold > 0 && write_word(writer, (struct word){HM_LATE, writer->untold, result})) writer->untold = 0;
-  if (writer->untold == 0 && write_word(writer, (struct word){result->cause, 1, result}))
+  if (writer->untold > 0 && write_word(writer, (struct word){HM_LATE, writer->untold, result, NULL}))
+    writer->untold = 0;
+  if (writer->untold == 0 && write_word(writer, (struct word){result->cause, 1, result, result}))
     return writer->held_cause == result->cause;
   complain("a result is left out, since another copy may have written a later one");
   ++writer->untold;
   return 0;
+}
+
+/* The counter stands still between parts, so only the cause can tell the PLC that the path is lost, and that it is
+ * back. Parts whose tags were lost count as any results that are left out. */
+static void tell_of_path(struct writer* writer, const struct hm_turn* news) {
+  const struct word word = {news->cause, 1, news, NULL};
+  if (!follows_gap(writer, news)) writer->last_instance = news->instance;
+  if (news->skipped > 0) write_word(writer, (struct word){HM_LATE, news->skipped, news, NULL});
+  const int is_known = writer->path_cause == HM_OK ? news->cause == HM_NOTHING : news->cause == writer->path_cause;
+  if (is_known || !await_plc(writer, &word) || write_cause(&writer->plc, &word) != WRITTEN) return;
+  writer->path_cause = writer->held_cause = news->cause;
 }
 
 /* An agent that turns this copy away says that another process has its name. */
@@ -359,16 +383,17 @@ static int is_turned_away(const struct hm_program* sink) { return strstr(sink->p
 
 /* Only a copy that has had the chain and has lost its agent knows that results are lost. With an agent, silence may
  * mean that the chain has ended, has another host, or has a longer period now. The old verdict then goes, but nothing
- * is counted. */
+ * is counted. Nor is it with a trigger, since no part need have come. */
 static void tell_silence(struct writer* writer, const struct hm_program* sink) {
-  const struct word lost = {HM_LOST, 1, NULL};
+  const struct word lost = {HM_LOST, 1, NULL, NULL};
   if (sink->problem[0]) complain(sink->problem);
-  if (sink->problem[0] && writer->period_us > 0 && !is_turned_away(sink)) {
+  if (sink->problem[0] && writer->period_us > 0 && !is_turned_away(sink) && !sink->watches_path) {
     write_word(writer, lost);
-  } else if (sink->problem[0] || writer->period_us == 0 || writer->held_cause == HM_LOST) {
+  } else if ((sink->problem[0] && !sink->watches_path) || is_turned_away(sink) || writer->period_us == 0 ||
+             writer->held_cause == HM_LOST) {
     read_counter(writer, NULL);
-  } else if (await_plc(writer, &lost) && write_cause(&writer->plc, HM_LOST) == WRITTEN) {
-    writer->held_cause = HM_LOST;
+  } else if (await_plc(writer, &lost) && write_cause(&writer->plc, &lost) == WRITTEN) {
+    writer->path_cause = writer->held_cause = HM_LOST;
   }
 }
 
@@ -377,6 +402,7 @@ int main(int count, char** arguments) {
   static struct hm_program sink;
   static struct writer writer = {.sink = &sink};
   if (!hm_open(&sink, HM_SINK, options.node, options.chain, NULL)) quit(BAD_INPUT, "a name is too long");
+  sink.watches_path = options.first_value > 0;
   open_plc(&writer.plc, &options);
   writer.read_us = hm_now_us();
   writer.counter = read_integer(&writer.plc, COUNTER);
@@ -389,13 +415,18 @@ int main(int count, char** arguments) {
   while (!is_stopping) {
     const int64_t now_us = hm_now_us();
     if (poll(&(struct pollfd){sink.socket, POLLIN, 0}, 1, 0) == 0) writer.in_step_us = now_us;
-    if (hm_next(&sink, &result, LEAST_SILENCE_MS / 2)) {
+    const int has_word = hm_next(&sink, &result, LEAST_SILENCE_MS / 2);
+    if (has_word && !result.tag) {
+      tell_of_path(&writer, &result);
+      silent_at_us = hm_now_us() + result.period_us + 3 * PATH_WORDS_EVERY_US;
+    } else if (has_word) {
       /* This is the only answer for which the agent counts a result that the sink has taken as missed. */
       if (!write_result(&writer, &result)) hm_end_(&sink, HM_TOOK_LATE, 0);
       writer.plc.result = NULL;
       patience_us = MAX(SILENT_AFTER_PERIODS * result.period_us, LEAST_SILENCE_MS * 1000);
       /* The next result may reach another host, as late as its deadline. */
       silent_at_us = MAX(hm_now_us(), result.finish_by_us) + patience_us;
+      if (sink.watches_path) silent_at_us = hm_now_us() + result.period_us + 3 * PATH_WORDS_EVERY_US;
     } else if (hm_now_us() >= silent_at_us) {
       tell_silence(&writer, &sink);
       silent_at_us = hm_now_us() + patience_us;
@@ -405,6 +436,6 @@ int main(int count, char** arguments) {
     /* This renews the session's keys when they are due. */
     UA_Client_run_iterate(writer.plc.client, 0);
   }
-  if (writer.period_us > 0 && !is_turned_away(&sink)) write_word(&writer, (struct word){HM_ABSENT, 1, NULL});
+  if (writer.period_us > 0 && !is_turned_away(&sink)) write_word(&writer, (struct word){HM_ABSENT, 1, NULL, NULL});
   UA_Client_delete(writer.plc.client);
 }

@@ -83,7 +83,7 @@ class Agent(contextlib.ExitStack):
         self.program.send(record(hollowmere._TURN, release_us=release_us, finish_by_us=finish_by_us,
                                  period_us=period_us, output_capacity=1 << 16, pace_kbps=pace_kbps))
         meanwhile()
-        return hollowmere._ANSWER_RECORD.unpack_from(self.program.recv(1000))[1]
+        return hollowmere._ANSWER_HEAD.unpack_from(self.program.recv(1000))[1]
 
     def await_answers(self, count):
         """The sink answers a result when it has done with it."""

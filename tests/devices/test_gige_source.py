@@ -27,6 +27,7 @@ for result in hollowmere.sink("plc-1", "c"):
                   for row in range(1, {SIDE})) and len(set(picture)) > {SIDE}
     print(json.dumps({{"cause": result.cause, "hop": result.hop, "bytes": len(picture), "is_ramp": is_ramp,
                       "corner": picture[0] if picture else None, "instance": result.instance,
+                      "tag": int.from_bytes(result.tag, "little"),
                       "exposed_us": int.from_bytes(picture[:8], "little"), "taken_us": result.taken_us,
                       "lead_us": result.taken_us and result.release_us - result.taken_us}}), flush=True)
 """
@@ -100,6 +101,14 @@ class GigeSource(bench.Bench):
         self.require_no_silent_loss(words)
         self.assertIn("nothing", [word["cause"] for word in words])
         self.assertTrue(all(-500_000 < word["lead_us"] < 2_000_000 for word in self.with_times(words)), words)
+
+    def test_a_chain_with_a_trigger_gets_each_picture_of_a_burst_by_its_number_and_hears_of_those_lost(self):
+        self.run_chain("--set", "AcquisitionFrameRate=1", plant=hosted_plant(), quirks=["--burst", "6", "--drop", "9"],
+                       trigger={"min_gap_us": 100_000, "burst": 6}, deadline_us=2_000_000)
+        words = self.heard(None, 17)
+        self.assertEqual([word["tag"] for word in words], list(range(1, len(words) + 1)))
+        self.assertEqual([word["tag"] for word in words if word["cause"] == "failed"], [9])
+        self.assertTrue(all(word["taken_us"] for word in words), words)
 
     def test_the_sink_hears_of_the_pictures_that_a_faster_camera_loses(self):
         self.run_chain("--set", "AcquisitionFrameRate=25")

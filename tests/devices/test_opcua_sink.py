@@ -30,6 +30,15 @@ for number, turn in enumerate(hollowmere.source("cam-1", "c")):
 """
 
 
+PUSHING_SOURCE = """
+import hollowmere, time
+source = hollowmere.source("cam-1", "c")
+source.wait()
+for number in range(6):
+    time.sleep(0 if number % 3 else 1)
+    source.push(None if number in (3, 4) else b"\1", tag=b"part %d" % number)
+source.next(600)
+"""
 NUMBERED = source_of('struct.pack("<q", turn.instance // turn.period_us)')
 MODEL = """
 import hollowmere, sys
@@ -88,6 +97,20 @@ class OpcuaSink(bench.Bench):
         self.assertEqual(numbers, sorted(set(numbers)))
         self.assertEqual({number % 5 for number in numbers}, {0, 1})
         self.assertIn("a result has 1 bytes, but the values take 9", "".join(self.lines("program")))
+
+    def test_each_part_is_one_write_with_its_tag_and_a_source_that_has_gone_is_not_counted(self):
+        self.server = self.start_fake()
+        self.cluster = self.start(bench.plant(), controllers=1, agents=1)
+        self.sink("--tag", "ns=1;s=Rest", values=["Reject"])
+        wait_for(lambda: self.cluster.cli_json("status", expect=None)["programs"], "the sink")
+        source = self.spawn("source", sys.executable, "-c", PUSHING_SOURCE)
+        self.cluster.put({**bench.chain(1), "trigger": {"min_gap_us": 200_000, "burst": 3}})
+        wait_for(lambda: len(self.writes()) == 6, "six parts")
+        source.kill()
+        wait_for(lambda: f"Cause {ABSENT:02x}" in self.lines("fake")[-3:], "the source to be missed")
+        self.assertEqual([(one["Counter"], one["Rest"], one["Cause"], one["Reject"]) for one in self.writes()],
+                         [(n + 1, b"part %d" % n, FAILED if n in (3, 4) else OK, bytes([n < 3 or n > 4]))
+                          for n in range(6)])
 
     def test_the_plc_hears_of_a_stop_and_of_a_dead_agent_and_the_counter_goes_on(self):
         sink = self.run_chain()

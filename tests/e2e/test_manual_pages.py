@@ -44,6 +44,7 @@ class ManualTest(harness.TestCase):
         self.addCleanup(harness.run, "down", "--dir", plant, expect=None)
         script = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/getting-started.md").read_text(), re.S))
         script = script.replace("/tmp/plant", str(plant)).replace("$PWD/build/bin", str(Path(harness.BINARY).parent))
+        script = f"trap '[ $? = 0 ] || kill $(cat {plant}/programs.pids)' EXIT\n" + script
         # The failure may still need attention when `status` runs.
         script = script.replace("hollowmere status", "hollowmere status || test $? = 1")
         done = subprocess.run(["timeout", str(2 * harness.PATIENCE_S), "bash", "-e", "-c", script], cwd=ROOT,

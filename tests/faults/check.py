@@ -11,10 +11,10 @@ from checker import fault_times
 from checker.coverage import coverage
 from checker.history import History
 from checker.record import load
-from checker.rules import (bystanders, calls, changes, delivery, diary, ledger, programs, protection, repairs, room,
-                           timed)
+from checker.rules import (bystanders, calls, changes, delivery, diary, ledger, parts, programs, protection, repairs,
+                           room, timed)
 
-MODULES = [ledger, calls, repairs, bystanders, room, delivery, protection, timed, programs, changes, diary]
+MODULES = [ledger, calls, repairs, bystanders, room, delivery, protection, timed, programs, parts, changes, diary]
 SHOWN_FOR_EACH_RULE = 4
 
 

@@ -82,6 +82,15 @@ void Machine::on_program(const Program& program) {
   }
 }
 
+void Machine::push(attachment::Push push, Micros age_us) {
+  if (ready(push.source) == 0) return;
+  push.taken = host_time(process_.now() - age_us);
+  events_.pushes.push_back(push);
+  core_.on_programs(std::exchange(events_, {}), process_.now());
+  programs_.parts.note_uptake(push, node_, uptake_);
+  run();
+}
+
 void Machine::set_ready(const Program& program, std::size_t processes) {
   if (ready(program) == processes) return;
   crews_[program].free_at.resize(processes);

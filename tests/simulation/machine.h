@@ -44,6 +44,8 @@ class Machine final : private carrier::Host, private carrier::Network {
   void on_parcel(std::string from, std::string parcel);
   // Its processes have come, gone, fallen sick or recovered.
   void on_program(const attachment::Program& program);
+  // Its frame was triggered so long ago.
+  void push(attachment::Push push, Micros age_us);
   [[nodiscard]] carrier::Report take_report();
 
   std::function<void(const Sent&)> on_sent;
@@ -73,6 +75,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
   void call(const attachment::Program& program, attachment::Turn turn) override;
   void deliver(const attachment::Program& sink, attachment::Result result) override;
+  void answer_push(const attachment::Program& /*source*/, attachment::Uptake uptake) override { uptake_ = uptake; }
   std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
     return programs_.states.shelf_for(node_, sink);
   }
@@ -105,6 +108,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
   std::map<GrantId, ChainKey> chains_;
   std::map<std::pair<Micros, ChainKey>, Micros> came_at_;  // by instance: its last parcel, or its last job's end
+  attachment::Uptake uptake_{};                            // of the last push
   Micros calm_since_ = 0;
   Micros due_at_ = kNever;   // of the next wake-up
   Micros wake_at_ = kNever;  // in the world's time

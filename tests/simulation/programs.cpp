@@ -164,6 +164,7 @@ Programs::State Programs::state_of(const Program& program) const {
 }
 
 void Programs::work(const Program& program, const attachment::Turn& turn, attachment::Done& done) {
+  if (turn.part_tag) return parts.work(turn, done);
   std::vector<States::Past> pasts;
   const attachment::Instance& instance = turn.instance;
   Mark mark{chain_key(instance.chain), micros(instance.name), extended(0, program.node)};
@@ -191,11 +192,12 @@ void Programs::work(const Program& program, const attachment::Turn& turn, attach
 void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Result& result, bool is_late) {
   const attachment::Instance& instance = result.instance;
   const bool is_result = result.cause == attachment::Cause::none;
+  if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
+  if (result.part_tag || result.is_idle) return parts.hear(sink, agent, result, is_late);
   world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
                static_cast<int>(result.cause));
   if (is_result) states.hear(sink, result, past_of(result.payload));
   if (on_result) on_result(result);
-  if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0, result.cause,
                                          0, agent, is_late});

@@ -8,6 +8,7 @@
 #include "attachment/attachments.h"
 #include "model/spec.h"
 #include "replica/world.h"
+#include "simulation/parts.h"
 #include "simulation/states.h"
 
 namespace hollowmere::simulation {
@@ -61,7 +62,7 @@ class Programs {
     std::vector<Frame> heard;
   };
 
-  explicit Programs(World& world) : states(world), world_(world) {}
+  explicit Programs(World& world) : states(world), parts(world), world_(world) {}
 
   void start_models(const Plant& plant);
   void start_broken_models(const Plant& plant);
@@ -91,6 +92,7 @@ class Programs {
   [[nodiscard]] const std::map<std::string, Log>& logs() const { return logs_; }
 
   States states;
+  Parts parts;
   std::function<void(const attachment::Program&, const attachment::Turn&, attachment::Done&)> on_work;  // may be empty
   std::function<void(const attachment::Result&)> on_result;                                             // likewise
   // Likewise. It gets the time on the sink's host.

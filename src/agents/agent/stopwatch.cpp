@@ -29,7 +29,8 @@ void Stopwatch::add(const protocol::Timed& subject, Micros us, Micros now) {
 void Stopwatch::add_age(const carrier::ResultAge& result, Micros now) {
   start_reporting(now);
   AgeRecord& record = ages_[{result.chain, result.sink, result.deadline_us}];
-  record.newer.add(std::max<Micros>(0, result.age_us));
+  if (result.age_us) record.newer.add(std::max<Micros>(0, *result.age_us));
+  record.newer_beyond_rate += result.is_beyond_rate ? 1 : 0;
   record.newer_too_old += result.age_us > result.deadline_us ? 1 : 0;
 }
 
@@ -54,8 +55,10 @@ void Stopwatch::forget_old(Micros now) {
   for (auto& [key, record] : ages_) {
     record.older = std::exchange(record.newer, {});
     record.older_too_old = std::exchange(record.newer_too_old, 0);
+    record.older_beyond_rate = std::exchange(record.newer_beyond_rate, 0);
   }
-  absl::erase_if(ages_, [](const auto& entry) { return entry.second.older.bins.empty(); });
+  absl::erase_if(
+      ages_, [](const auto& entry) { return entry.second.older.bins.empty() && entry.second.older_beyond_rate == 0; });
   absl::erase_if(saved_, [now](const auto& entry) { return entry.second.last < now - kHalfWindow; });
 }
 
@@ -68,7 +71,8 @@ std::optional<protocol::Timings> Stopwatch::take_report(Micros now) {
     report.all.emplace_back(protocol::Measurement{subject, record.older, record.total}).recent.add(record.newer);
   for (const auto& [key, record] : ages_) {
     const auto& [chain, sink, deadline_us] = key;
-    report.ages.push_back({chain, sink, deadline_us, record.older, record.older_too_old + record.newer_too_old});
+    report.ages.push_back({chain, sink, deadline_us, record.older, record.older_too_old + record.newer_too_old,
+                           record.older_beyond_rate + record.newer_beyond_rate});
     report.ages.back().recent.add(record.newer);
   }
   for (const auto& [key, record] : saved_) {

@@ -37,6 +37,8 @@ class Stopwatch {
     analysis::Histogram older;
     std::int64_t newer_too_old = 0;
     std::int64_t older_too_old = 0;
+    std::int64_t newer_beyond_rate = 0;
+    std::int64_t older_beyond_rate = 0;
   };
 
   struct SavedRecord {

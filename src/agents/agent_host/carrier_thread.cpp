@@ -236,6 +236,12 @@ class Runner final : private carrier::Host, private carrier::Network {
   void announce_turns(const attachment::Program& source, HostTime first) override {
     if (programs_ != nullptr) programs_->announce_turns(source, first);
   }
+  void announce_pushes(const attachment::Program& source, HostTime until, std::uint32_t pace_kbps) override {
+    if (programs_ != nullptr) programs_->announce_pushes(source, until, pace_kbps);
+  }
+  void answer_push(const attachment::Program& source, attachment::Uptake uptake) override {
+    programs_->answer_push(source, uptake);
+  }
   bool renew_lease(const attachment::Program& sink, PlantTime from, HostTime lease) override {
     return programs_ != nullptr && programs_->renew_lease(sink, from, lease);
   }

@@ -154,7 +154,7 @@ class Attachments::State {
 
   [[nodiscard]] HostTime next_poll() const {
     const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty() ||
-                          !unrung_.empty() || !unheard_.empty();
+                          !events.pushes.empty() || !unrung_.empty() || !unheard_.empty();
     return has_news ? kLongAgo
                     : std::min(by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_);
   }
@@ -174,6 +174,12 @@ class Attachments::State {
     if (!crew->empty()) return;
     by_expiry_.erase({next_expiry, number});
     entries.erase(entry);
+  }
+
+  // A source has one at most.
+  [[nodiscard]] Process* process_of(const Program& source) {
+    const auto entry = source.role == Role::source ? entries.find(source) : entries.end();
+    return entry == entries.end() ? nullptr : &entry->second.crew->process(entry->second.crew->first_socket());
   }
 
   void expect(const Program& program, const Room& room) {
@@ -317,6 +323,8 @@ class Attachments::State {
       if (!connection.board) throw InputError("it rang, but has no ring");
       return read_board(*std::shared_ptr(connection.board), now);
     }
+    if (std::holds_alternative<Watch>(request)) return void(connection.process->watches_path = true);
+    if (const auto* push = std::get_if<PushRequest>(&request)) return take_push(connection, *push);
     if (const auto* ready = std::get_if<Ready>(&request)) {
       connection.ignores_leases = (*connection.entry)->first.role == Role::sink && ignores_leases(socket, *ready);
       if (could_follow_its_successor(connection)) throw InputError(kNeedsLeases);
@@ -327,6 +335,17 @@ class Attachments::State {
       crew.on_answer(socket, crew.by_own_clock(socket, std::get<Answer>(request)), now);
     }
     settle(*connection.entry);
+  }
+
+  void take_push(const Connection& connection, const PushRequest& request) {
+    Process& process = *connection.process;
+    if (process.source_page() == nullptr || !process.has_mapped())
+      throw InputError("only a source that is ready can push");
+    if (std::optional<Push> push = process.source_page()->take(request)) {
+      push->source = (*connection.entry)->first;
+      push->taken -= process.clock_lead;
+      events.pushes.push_back(std::move(*push));
+    }
   }
 
   std::optional<Ring::Seat> seat(Connection& connection, const Ready& ready) {
@@ -475,8 +494,17 @@ void Attachments::call(const Program& program, Turn turn, HostTime now) {
 }
 
 void Attachments::announce_turns(const Program& source, HostTime first) {
-  if (const auto entry = state_->entries.find(source); entry != state_->entries.end())
-    entry->second.crew->announce_turns(first);
+  if (Process* process = state_->process_of(source))
+    process->source_page()->announce_turns(first + process->clock_lead);
+}
+
+void Attachments::announce_pushes(const Program& source, HostTime until, std::uint32_t pace_kbps) {
+  if (Process* process = state_->process_of(source))
+    process->source_page()->announce_pushes(until + process->clock_lead, pace_kbps);
+}
+
+void Attachments::answer_push(const Program& source, Uptake uptake) {
+  if (Process* process = state_->process_of(source)) process->source_page()->answer(uptake);
 }
 
 void Attachments::deliver(const Program& sink, Result result, HostTime now) {

@@ -64,11 +64,12 @@ struct Turn {
   Buffer input;                  // the first of its origins' that has come
   std::size_t output_bytes = 0;  // the most that it may write
   std::vector<Origin> origins;
-  std::uint32_t frames_after = 0;     // so many of the next turns for this program are in the same batch
-  Duration booked = Duration::max();  // the slots of a stage's batch
-  Buffer params;                      // its spec's, as JSON with a zero byte after it; empty if that has none
-  std::uint32_t pace_kbps = 0;        // of a hosted camera: the rate on the wire at which it must send this frame
-  std::optional<HostTime> taken;      // when the oldest picture behind its inputs was taken, if a source has said so
+  std::uint32_t frames_after = 0;       // so many of the next turns for this program are in the same batch
+  Duration booked = Duration::max();    // the slots of a stage's batch
+  Buffer params;                        // its spec's, as JSON with a zero byte after it; empty if that has none
+  std::uint32_t pace_kbps = 0;          // of a hosted camera: the rate on the wire at which it must send this frame
+  std::optional<HostTime> taken;        // when the oldest picture behind its inputs was taken, if a source has said so
+  std::optional<std::string> part_tag;  // of a triggered chain's frame
   // The rest is for a stage with state.
   Buffer state;
   std::size_t state_bytes = 0;               // the most that it may keep
@@ -104,7 +105,19 @@ struct Unanswered {
   bool was_killed = false;  // as in Done, and before it was that far overdue, when a watchdog may be the killer
 };
 
-// What a sink hears of one period.
+// A triggered source has a frame, which nobody has asked it for.
+struct Push {
+  Program source;
+  std::optional<Buffer> frame;  // none if it has a part, but no picture of it
+  HostTime taken;
+  std::string part_tag;
+  std::string recipe;  // empty for none
+};
+
+// What it is told at once. sdk/ has the same numbers. Only with the first two do the sinks hear of the frame.
+enum class Uptake : std::uint8_t { taken, beyond_rate, not_running, too_large, no_such_recipe, too_many };
+
+// What a sink hears of one period, or of one part.
 struct Result {
   Instance instance;
   HostTime deadline;
@@ -119,6 +132,10 @@ struct Result {
   std::optional<PlantTime> state_since;  // of the last state to begin anew, until a program has taken that news
   // After this time another host may have told the sink of later instances (ends/sink_leases.h).
   HostTime lease = host_time(kNever);
+  // The rest is for a triggered chain (ends/part_words.h). Each part has its `taken`, also with a cause.
+  std::optional<std::string> part_tag;
+  std::uint32_t skipped = 0;  // parts just before it, of which not even the tag has come
+  bool is_idle = false;       // it is of no part, and only for a sink that has asked how the path does
 };
 
 // Whether a sink has taken a result by its deadline.
@@ -141,6 +158,7 @@ struct Events {
   std::vector<Unanswered> unanswered;
   std::vector<Presence> presence;
   std::vector<Taken> taken;
+  std::vector<Push> pushes;
 };
 
 // How much of a program's memory its frames will fill.
@@ -194,6 +212,10 @@ class Attachments {
 
   // Lets a source get its device ready, since its turns are to begin at that time.
   void announce_turns(const Program& source, HostTime first);
+  // The same for a triggered source, whose frames are wanted here until that time. `pace_kbps` is as in Turn.
+  void announce_pushes(const Program& source, HostTime until, std::uint32_t pace_kbps);
+  // Call it for each Push, for which the source waits.
+  void answer_push(const Program& source, Uptake uptake);
 
   // The sink gets it when it asks for it, and as `late` if that is after the deadline. Exactly one Taken comes of it,
   // as a Done does of a turn.

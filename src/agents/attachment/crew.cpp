@@ -38,10 +38,6 @@ bool Crew::hangs() const {
   return ready() == 0 && std::ranges::any_of(processes_, [](const auto& one) { return one.second.hangs; });
 }
 
-void Crew::announce_turns(HostTime first) {
-  for (auto& [socket, process] : processes_) process.announce_turns(first);
-}
-
 void Crew::fetch_pages(const Room& room) {
   inputs_->fetch_pages(std::min(room.input_bytes, waiting_room().limit));
   for (auto& [socket, process] : processes_) process.fetch_pages(room.output_bytes);

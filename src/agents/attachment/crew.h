@@ -34,8 +34,6 @@ class Crew {
   // None is ready, and one would be if it answered.
   [[nodiscard]] bool hangs() const;
 
-  void announce_turns(HostTime first);
-
   void fetch_pages(const Room& room);
   // Where the frames go that may have to wait.
   struct WaitingRoom {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cstring>
 
@@ -26,13 +25,13 @@ Process::Process(int socket, const Attach& greeting, Offer offer, std::shared_pt
   if (!outputs_) throw InputError("the agent has no memory or open files left");
   const std::array files{inputs_->descriptor(), outputs_->descriptor()};
   if (takes_details_) post_ = outputs_->allocate(kPostBytes, reach_).value_or(Buffer());
-  if (greeting.program.role == Role::source)
-    announcement_ = outputs_->allocate(sizeof(std::int64_t), reach_).value_or(Buffer());
+  const Buffer page =
+      greeting.program.role == Role::source ? source_page_.emplace(socket, outputs_, reach_).memory() : Buffer();
   hm_agent_record welcome = record_of(HM_ATTACHED);
   welcome.number = takes_details_ ? offer.board : 0;
   welcome.instance = offer.agent;
-  welcome.output_offset = outputs_->offset_of(announcement_, reach_).value_or(0);
-  welcome.output_capacity = announcement_.size();
+  welcome.output_offset = outputs_->offset_of(page, reach_).value_or(0);
+  welcome.output_capacity = page.size();
   if (!send_record(socket, welcome, false, files)) throw InputError("the agent cannot pass on its memory");
 }
 
@@ -51,12 +50,6 @@ void Process::on_ready(std::optional<Ring::Seat> seat) {
 void Process::fetch_pages(std::size_t output_bytes) {
   // Until it has sealed its memory, it could take the pages away again.
   if (has_mapped_) outputs_->fetch_pages(std::min(output_bytes + kPostBytes, room_to_keep()));
-}
-
-void Process::announce_turns(HostTime first) {
-  if (announcement_.size() == 0) return;
-  std::atomic_ref(*reinterpret_cast<std::int64_t*>(announcement_.data()))
-      .store(micros(first + clock_lead), std::memory_order_relaxed);
 }
 
 // Returns where the process finds them.
@@ -111,6 +104,7 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
   record.stage = turn.stage;
   record.pace_kbps = turn.pace_kbps;
   record.missed = turn.missed;
+  set_tag(record, turn.part_tag);
   record.taken_us = turn.taken ? micros(*turn.taken) : 0;
   record.state_since = turn.state_since ? micros(*turn.state_since) : 0;
   std::optional<Loan> loan = prepare(record, turn.input, turn.origins, outputs_->allocate(turn.output_bytes, reach_));

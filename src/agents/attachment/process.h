@@ -11,6 +11,7 @@
 #include "attachment/copier.h"
 #include "attachment/records.h"
 #include "attachment/ring.h"
+#include "attachment/source_page.h"
 
 namespace hollowmere::attachment {
 
@@ -54,8 +55,8 @@ class Process {
 
   void fetch_pages(std::size_t output_bytes);
 
-  // Only a source hears this.
-  void announce_turns(HostTime first);
+  // Null unless it is a source.
+  [[nodiscard]] SourcePage* source_page() { return source_page_ ? &*source_page_ : nullptr; }
 
   // Frames that wait stay within so much of either memory. The rest is for those that the process works on.
   [[nodiscard]] std::size_t room_to_keep() const { return reach_ / 2; }
@@ -87,6 +88,7 @@ class Process {
 
   Duration clock_lead{};  // is added to the times of each record as it is sent
   bool hangs = false;
+  bool watches_path = false;      // it is a sink that has sent a Watch
   bool left_some_unread = false;  // it has gone, and never saw at least the last loan that was sent
   bool was_killed = false;        // it has gone, as ExitWatch::was_killed says
   std::uint64_t failures = 0;     // since its last good answer
@@ -104,7 +106,7 @@ class Process {
   std::shared_ptr<Arena> outputs_;
   Buffer post_;  // an hm_post, at the start of the output memory
   std::optional<Ring> ring_;
-  Buffer announcement_;  // in a source's output memory
+  std::optional<SourcePage> source_page_;
   Copier& copier_;
   std::shared_ptr<Copier::Account> copies_;
   std::uint64_t sent_ = 0;

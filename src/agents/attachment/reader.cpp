@@ -39,6 +39,9 @@ void set_lease(const Process& process, const Process::Loan& loan, HostTime lease
 void Reader::deliver(Result result, HostTime now) {
   const Process& process = processes_.begin()->second;
   if (!process.has_mapped()) return events_.taken.push_back({result.tag, Cause::absent});
+  skipped_ += result.skipped;
+  // Such words must not take the place of parts, or count as skipped ones.
+  if (result.is_idle && (!process.watches_path || !waiting_.empty())) return events_.taken.push_back({result.tag});
   std::size_t bytes = 0;
   for (const Waiting& one : waiting_) bytes += one.result.payload.size();
   if (waiting_.size() + process.loans().size() > kMostResults || bytes >= kMostResultBytes) {
@@ -91,7 +94,7 @@ std::uint32_t Reader::untaken() const {
   const Process& process = processes_.begin()->second;
   std::uint32_t count = skipped_;
   for (const Process::Loan& loan : process.loans().last(std::min(process.unread(), process.loans().size())))
-    count += loan.record.skipped + 1;
+    count += loan.record.skipped + (loan.record.subject == HM_OF_PATH ? 0 : 1);
   for (const Waiting& one : waiting_) count += one.skipped + 1;
   return count;
 }
@@ -113,6 +116,8 @@ void Reader::hand_out(HostTime now) {
     record.cause = static_cast<std::uint32_t>(result.cause);
     record.stage = result.stage ? *result.stage : -1;
     record.skipped = skipped;
+    set_tag(record, result.part_tag);
+    if (result.is_idle) record.subject = HM_OF_PATH;
     record.taken_us = result.taken ? micros(*result.taken) : 0;
     record.state_since = result.state_since ? micros(*result.state_since) : 0;
     if (std::optional<Process::Loan> loan = process.prepare(record, result)) {

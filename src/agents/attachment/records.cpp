@@ -73,6 +73,16 @@ Ready read_ready(const hm_answer_record& record) {
   return {offset_us, true};
 }
 
+PushRequest read_push(const hm_push_record& record) {
+  if (record.outcome > HM_HAD_NOTHING || record.tag_length > sizeof record.tag || !is_instant(record.taken_us))
+    throw InputError("its push makes no sense");
+  return {static_cast<hm_outcome>(record.outcome),
+          record.length,
+          host_time(record.taken_us),
+          {record.tag, record.tag_length},
+          {record.recipe, strnlen(record.recipe, sizeof record.recipe)}};
+}
+
 }  // namespace
 
 Answer read_answer(const hm_long_answer_record& whole) {
@@ -99,8 +109,11 @@ Request read_request(std::string_view bytes) {
       std::tie(ready.board, ready.member) = std::pair(record.board, record.member);
       return ready;
     }
-  } else if (bytes.size() == sizeof(std::uint32_t) && copy_of<std::uint32_t>(bytes) == HM_BELL) {
-    return Bell{};
+  } else if (bytes.size() == sizeof(hm_push_record)) {
+    if (const auto record = copy_of<hm_push_record>(bytes); record.kind == HM_PUSH) return read_push(record);
+  } else if (bytes.size() == sizeof(std::uint32_t)) {
+    if (copy_of<std::uint32_t>(bytes) == HM_BELL) return Bell{};
+    if (copy_of<std::uint32_t>(bytes) == HM_WATCH) return Watch{};
   }
   throw InputError("it sent something that is no record");
 }
@@ -118,6 +131,12 @@ hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end) 
   record.finish_by_us = micros(end);
   record.period_us = micros(instance.period);
   return record;
+}
+
+void set_tag(hm_agent_record& record, const std::optional<std::string>& tag) {
+  if (!tag) return;
+  record.subject = HM_OF_PART;
+  record.tag_length = tag->copy(record.tag, HM_TAG_BYTES);
 }
 
 hm_origin_record record_of(const Origin& origin, std::size_t input_offset) {

@@ -35,7 +35,19 @@ struct Answer {
   std::optional<HostTime> taken;
 };
 
-using Request = std::variant<Attach, Ready, Answer, Bell>;
+// As hm_push_record.
+struct PushRequest {
+  hm_outcome outcome = HM_MADE;
+  std::uint64_t length = 0;
+  HostTime taken;
+  std::string tag;
+  std::string recipe;
+};
+
+// A sink asks for the words between a triggered chain's parts.
+struct Watch {};
+
+using Request = std::variant<Attach, Ready, Answer, Bell, PushRequest, Watch>;
 inline constexpr std::size_t kLongestRequest = sizeof(hm_attach_record);
 
 // Throws InputError, with a sentence for the program.
@@ -44,6 +56,8 @@ Answer read_answer(const hm_long_answer_record& whole);
 
 hm_agent_record record_of(hm_kind kind, std::string_view text = {});
 hm_agent_record record_of(hm_kind kind, const Instance& instance, HostTime end);
+
+void set_tag(hm_agent_record& record, const std::optional<std::string>& tag);
 
 hm_origin_record record_of(const Origin& origin, std::size_t input_offset);
 

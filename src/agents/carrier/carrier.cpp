@@ -74,6 +74,7 @@ class Carrier::Parts {
   void take(const protocol::EndDuty& end) { outlets_.end(end, now_); }
 
   void run(CallSource task) { sources_.run(task); }
+  void run(CloseTurn task) { sources_.run(task); }
   void run(ReturnStates task);
   void run(protocol::Vacated task) { report_.vacated = task.revision; }
   void run(auto task) { dispatcher_.run(std::move(task)); }
@@ -101,7 +102,7 @@ class Carrier::Parts {
   Rooms rooms_{host_};
   Stints stints_{table_.fabric, host_, settings_.seed};
   Outlets outlets_{host_, table_.fabric, stints_, report_, std::bind_front(&Witnessing::tell_witnesses, &witnessing_)};
-  Sources sources_{table_, leeway_, agenda_, stints_, calls_, host_};
+  Sources sources_{table_, leeway_, agenda_, stints_, calls_, host_, report_};
   Dispatcher::Parts shared_{table_,   leeway_,   agenda_, report_,     drop_notes_, injector_,
                             shedder_, overload_, exits_,  witnessing_, calls_,      outlets_};
   Dispatcher dispatcher_{shared_};
@@ -265,6 +266,7 @@ void Carrier::Parts::on_programs(attachment::Events events, Micros now) {
   for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun, now_);
   for (const attachment::Unanswered& turn : events.unanswered) calls_.on_unanswered(turn, now_);
   for (const attachment::Taken& taken : events.taken) outlets_.on_taken(taken);
+  sources_.on_programs(events);
   for (const attachment::Presence& presence : events.presence) calls_.on_presence(presence);
   std::ranges::move(events.presence, std::back_inserter(report_.presence));
   calls_.start_waiting(now_);
@@ -321,6 +323,7 @@ void Carrier::Parts::run(ReturnStates task) {
 void Carrier::Parts::sweep() {
   dispatcher_.sweep();
   arrivals_.sweep();
+  sources_.sweep();
   calls_.sweep(now_.plant);
   exits_.sweep();
   overload_.sweep();

@@ -50,7 +50,7 @@ std::int64_t bytes_on(const Flow& flow, const Flow::Leg& link, Message message, 
   const Spec& spec = *flow.holding.spec;
   if (!link.is_paced) return wire_bytes(spec, message, flow.grant());
   const bool is_stretch = link.port != nullptr && link.port->way && link.port->way->device;
-  return paced_bytes(packets, bytes_of(spec, message), spec.attached && !is_stretch);
+  return paced_bytes(packets, with_manifest(spec, bytes_of(spec, message)), spec.attached && !is_stretch);
 }
 
 void ease(Flow& flow, std::span<const Flow::Place> places, std::span<const Flow::Leg> legs) {

@@ -19,6 +19,11 @@ struct CallSource {
   Micros release_us = 0;
 };
 
+// A triggered source's frame would be too late from now on.
+struct CloseTurn {
+  protocol::Frame frame;
+};
+
 // The keeper at the frame's place sends the states back to their stages.
 struct ReturnStates {
   protocol::Frame frame;
@@ -82,7 +87,7 @@ struct GiveUp {
   Label label;
 };
 
-using Task = std::variant<CallSource, ReturnStates, Arrive, Depart, SendMore, GiveUp, protocol::Vacated>;
+using Task = std::variant<CallSource, CloseTurn, ReturnStates, Arrive, Depart, SendMore, GiveUp, protocol::Vacated>;
 
 // Times are the plant's. Tasks of one time are done in the order in which they were added.
 class Agenda {

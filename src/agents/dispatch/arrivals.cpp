@@ -72,13 +72,16 @@ Inbox::Messages Arrivals::messages_ended_by(const Flow& flow, const Parcel& parc
   Inbox::Messages messages;
   if ((parts_.overload.refuses(flow, head) && !parcel.payload.empty()) ||
       (overflow_us_ >= frame.release_us && inbox_.has_gap_before(head))) {
-    if (inbox_.give_up(flow, head)) messages.emplace_back(Message{head.label, {}, head.lineage}).drop(Fate::host_lag);
+    if (inbox_.give_up(flow, head))
+      messages.emplace_back(Message{.label = head.label, .lineage = head.lineage, .manifest = parcel.manifest})
+          .drop(Fate::host_lag);
   } else if (frame.fate == Fate::on_time && table_.now.plant <= deadline_of(flow, head.label)) {
     messages = inbox_.add(flow, parcel);
     // The rest of a paced message follows in many small parcels, for each of which a sleeping core would have to wake.
     if (messages.empty() && flow.places[frame.hop].entry->way) network_.stay_awake(table_.now.local);
   } else if (head.same_as != 0 || head.offset + parcel.payload.size() == head.size) {
-    messages.emplace_back(Message{head.label, {}, head.lineage}).dropped_on = parcel.dropped_on;
+    messages.push_back(
+        {.label = head.label, .lineage = head.lineage, .dropped_on = parcel.dropped_on, .manifest = parcel.manifest});
   }
   return messages;
 }

@@ -91,6 +91,8 @@ void Dispatcher::run(Arrive task) {
   Flow* flow = table_.flow_at_place(label.frame);
   if (flow == nullptr) return;
   if (is_state_return(*flow, label.frame.hop)) witnessing_.show_witness(*flow, task.message);
+  // A triggered source's turn is given up only at its last chance, and an empty message takes none of its slots' time.
+  if (task.message.is_idle()) task.at_us = std::min(task.at_us, label.frame.release_us);
   // If this host is late with a message that came in time, the lateness counts on the next hop.
   forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
   // A state that waits for a frame does not show that one was sent.
@@ -123,6 +125,7 @@ Depart Dispatcher::task_for(const Flow& flow, Message message, const Flow::Held&
   task.pieces = pieces_of(flow, held, task.message.payload.size(), table_.slot_us());
   task.until_us = last_chance(flow, frame, frame.hop + 1, table_.slot_us());
   task.of_use_us = leeway_.may_go_late(frame) ? leeway_.of_use_until(flow, frame, frame.hop + 1) : task.until_us;
+  if (task.message.is_idle()) task.until_us = task.of_use_us = deadline_of(flow, task.message.label);
   if (const Flow::Leg& leg = flow.legs[frame.hop]; leg.is_paced && leg.port->twin == nullptr) {
     task.until_us = last_packet_by(flow, frame, task.until_us, table_);
     task.of_use_us = last_packet_by(flow, frame, task.of_use_us, table_);
@@ -274,6 +277,7 @@ void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
     if (injector_.is_lost_on(port)) return;
     ++report_.counters.messages_sent;
     Message beyond{label_beyond(flow, task, table_.slot_us()), std::move(task.message.payload), task.message.lineage};
+    beyond.manifest = std::move(task.message.manifest);
     return cross(flow, std::move(beyond), now_.plant + injector_.delay_on(port, task.held.due_us));
   }
   SendMore more = exits_.prepare(flow, std::move(task), has_own_slots);

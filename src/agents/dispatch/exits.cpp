@@ -86,6 +86,7 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
   Send send{.head = {.label = label_beyond(flow, task, table_.slot_us()), .lineage = task.message.lineage},
             .pieces = std::move(task.pieces),
             .until_us = task.of_use_us};
+  send.manifest = task.message.manifest;
   send.head.size = task.message.payload.size();
   if (leg.is_paced) send.pacing = {pacer_of(flow, hop), pace_of(leg, table_)};
   if (const std::optional<Frame> earlier = share_crossing(flow, task, has_own_slots)) {

@@ -28,6 +28,7 @@ void Sources::stop(Stop stop) {
 }
 
 void Sources::restart() {
+  triggers_.clear();
   for (Flow* flow : table_.flows.all()) schedule_turn(*flow);
 }
 
@@ -40,9 +41,9 @@ void Sources::schedule_turn(Flow& flow) {
   if (flow.has_released) return;
   for (const protocol::PlaceIndex place : flow.sources) {
     const std::string& chain = flow.holding.spec->id;
-    if (flow.places[place].node == nullptr || is_state_return(flow, place) ||
-        !stints_.window_of(chain, {flow.path[place], true}, release_us))
-      continue;
+    if (flow.places[place].node == nullptr || is_state_return(flow, place)) continue;
+    if (flow.holding.spec->trigger) triggers_.expect(flow, place, turn_us);
+    if (!stints_.window_of(chain, {flow.path[place], true}, release_us)) continue;
     host_.announce_turns({attachment::Role::source, flow.places[place].node->spec.id, chain},
                          on_host(turn_us, table_.now));
   }
@@ -74,11 +75,39 @@ void Sources::run(CallSource task) {
     const Frame frame{.grant = task.grant, .hop = place, .release_us = task.release_us};
     if (!is_due || table_.flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
     if (!stints_.serve(flow->holding.spec->id, {flow->path[place], true}, {Cycles(*flow), task.release_us})) continue;
+    if (flow->holding.spec->trigger) return open_turn(*flow, frame);
     if (leaves_turn(table_.flows, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     const std::size_t wanted_at = place_of_program(*flow, place);
     calls_.call_source(*flow, {{frame}}, last_chance(*flow, frame, wanted_at, table_.slot_us()),
                        leeway_.of_use_until(*flow, frame, wanted_at), table_.now);
   }
+}
+
+void Sources::open_turn(Flow& flow, const Frame& frame) {
+  if (leaves_turn(table_.flows, flow, frame.release_us)) {
+    triggers_.borrow(flow, frame);
+  } else {
+    const Micros last_us = last_chance(flow, frame, place_of_program(flow, frame.hop), table_.slot_us());
+    const Micros until_us = std::max(frame.release_us, last_us);
+    triggers_.open(flow, frame, until_us, pace_kbps_of(flow, frame.hop, table_.slot_us()));
+    agenda_.add(until_us, CloseTurn{frame});
+  }
+  pass_on_answers();
+}
+
+void Sources::run(CloseTurn task) {
+  if (const Flow* flow = table_.flow_at_place(task.frame)) triggers_.close(*flow, task.frame);
+  pass_on_answers();
+}
+
+void Sources::on_programs(attachment::Events& events) {
+  for (const attachment::Presence& presence : events.presence) triggers_.on_presence(presence);
+  for (attachment::Push& push : events.pushes) triggers_.on_push(std::move(push));
+  pass_on_answers();
+}
+
+void Sources::pass_on_answers() {
+  for (Message& message : triggers_.take_answered()) calls_.answer_for_source(std::move(message));
 }
 
 }  // namespace hollowmere::carrier

@@ -82,6 +82,10 @@ Micros hold_of(const Flow& flow, std::size_t place, Micros slot_us) {
   return std::min(asked_us, flow.places[place].deadline_us - needed_us);
 }
 
+attachment::Instance instance_of(const std::string& chain, const Forecast::Frame& frame, const Moment& now) {
+  return {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)};
+}
+
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
 // None for bad news that says nothing of the path, and is not known to be of a real frame.
@@ -123,6 +127,7 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
 Outlets::Outlet& Outlets::outlet_of(Key key) {
   auto& [kept_key, outlet] = *outlets_.try_emplace(std::move(key)).first;
   outlet.key = &kept_key;
+  if (auto former = former_parts_.extract(kept_key)) outlet.parts = std::move(former.mapped().second);
   return outlet;
 }
 
@@ -156,6 +161,7 @@ void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
+    if (flow.holding.spec->trigger) outlet.triggered.insert(flow.holding.generation);
     Micros known_us = changed_us;
     // The states may be those of another of the chain's specs, which a result on this grant ends.
     if (!outlet.keeper && (is_state_return(*flow.holding.spec, sent_by(sink)) ||
@@ -255,7 +261,10 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                               label.frame.grant,
                               static_cast<std::int32_t>(cycles.length_us()),
                               label.taken_us + deadline_us};
-  if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
+  // A part's deadline counts from its trigger.
+  const Micros since_us =
+      flow.holding.spec->trigger && label.exposure_us ? label.taken_us + *label.exposure_us : label.frame.release_us;
+  if (message.is_alive() && now.plant > since_us + deadline_us) message.drop(Fate::jitter);
   const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
   if (found != outlets_.end() && !claim(found->second, flow, frame, message.is_alive())) return;
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
@@ -299,6 +308,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // Until a spec's source has sent something, there is nothing to tell.
   if (outcome.fate == Fate::absent && message.culprit() == 0 && !outlet.forecast.has_begun(generation)) return;
   outlet.forecast.hear(frame);
+  if (flow.holding.spec->trigger) outlet.parts.hear(instance_of(flow.holding.spec->id, frame, now), message, now);
   outlet.may_be_replaced &= now.plant > frame.deadline_us;
   const bool is_alive = message.is_alive();
   // Its grant has a later phase than the picture, for whose own release the chain has no way.
@@ -536,9 +546,18 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
   const Micros look_us = tell_of_backlog(outlet, now) ? now.plant + Stints::kRetryAfter : kNever;
   leases_.renew(*outlet.key, now);
-  wake(outlet, std::min({next.at_us, look_us, outlet.forecast.empty() ? kNever : ask_us,
+  wake(outlet, std::min({next.at_us, look_us, tell_of_path(outlet, now), outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));
-  if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
+  if (outlet.timer_us == kNever && outlet.forecast.empty()) erase(outlet, now);
+}
+
+// A chain that is admitted again tells its sink of the parts that were lost before, unless another host may have.
+void Outlets::erase(Outlet& outlet, const Moment& now) {
+  std::erase_if(former_parts_, [&](const auto& one) { return one.second.first < now.plant - kPartsAreRemembered; });
+  const dataplane::SimulatedNode* sink = fabric_.node(outlet.key->second);
+  if (!outlet.triggered.empty() && sink != nullptr && sink->spec.hosts.size() <= 1)
+    former_parts_[*outlet.key] = {now.plant, std::move(outlet.parts)};
+  outlets_.erase(Key(*outlet.key));
 }
 
 void Outlets::wake(Outlet& outlet, Micros at_us) {
@@ -572,6 +591,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
   if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
+  if (!is_told && (outlet.may_be_replaced || !window_of(outlet, frame.name_us))) outlet.parts.pass_on();
   if (!is_told) return count(*word.receipt);
   ++tags_;
   if (word.message.is_alive()) {
@@ -591,18 +611,43 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     word.receipt->reset.emplace(*outlet.key, *reset_us);
   }
   const attachment::Program program{attachment::Role::sink, node->spec.id, chain};
-  host_.deliver(program,
-                {.instance = {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)},
-                 .deadline = on_host(frame.deadline_us, now),
-                 .cause = word.message.cause(),
-                 .stage = word.message.culprit(),
-                 .payload = std::move(word.message.payload),
-                 .origins = std::move(word.origins),
-                 .tag = tags_,
-                 .hop = std::move(word.hop),
-                 .taken = taken,
-                 .state_since = state_since,
-                 .lease = leases_.grant(*outlet.key, program, frame.name_us, now)});
+  attachment::Result result{.instance = instance_of(chain, frame, now),
+                            .deadline = on_host(frame.deadline_us, now),
+                            .cause = word.message.cause(),
+                            .stage = word.message.culprit(),
+                            .payload = std::move(word.message.payload),
+                            .origins = std::move(word.origins),
+                            .tag = tags_,
+                            .hop = std::move(word.hop),
+                            .taken = taken,
+                            .state_since = state_since,
+                            .lease = leases_.grant(*outlet.key, program, frame.name_us, now)};
+  if (outlet.triggered.contains(frame.generation))
+    return tell_of_parts(outlet, program, std::move(result), word.message, now);
+  if (!outlet.triggered.empty()) outlet.parts = {};
+  host_.deliver(program, std::move(result));
+}
+
+void Outlets::tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result,
+                            const Message& message, const Moment& now) {
+  const Micros deadline_us = micros(result.deadline - result.instance.release);
+  if (const auto window = window_of(outlet, micros(result.instance.name))) outlet.parts.pass_on(window->first_us);
+  bool is_awaited = false;
+  for (auto& [word, is_beyond_rate] : outlet.parts.tell(std::move(result), message, now)) {
+    if (is_beyond_rate) report_.ages.push_back({sink.name, outlet.key->second, deadline_us, std::nullopt, true});
+    is_awaited |= word.tag != 0;
+    host_.deliver(sink, std::move(word));
+  }
+  if (!is_awaited) on_taken({tags_});
+}
+
+Micros Outlets::tell_of_path(Outlet& outlet, const Moment& now) {
+  std::optional<attachment::Result> word = outlet.parts.word_of_path(now);
+  const auto& [chain, sink] = *outlet.key;
+  const dataplane::SimulatedNode* node = word ? fabric_.node(sink) : nullptr;
+  if (node != nullptr && !node->silent && !outlet.may_be_replaced && window_of(outlet, now.plant))
+    host_.deliver({attachment::Role::sink, node->spec.id, chain}, std::move(*word));
+  return outlet.forecast.empty() ? kNever : outlet.parts.next_look();
 }
 
 void Outlets::note_time(const Moment& now) {
@@ -622,6 +667,7 @@ void Outlets::poll(const Moment& now) {
 
 void Outlets::restart(const Moment& now, bool goes_back) {
   began_local_ = now.local;
+  former_parts_.clear();
   for (auto& [key, outlet] : outlets_) {
     outlet.forecast.restart(now.plant);
     const bool goes_on = goes_back && outlet.last.period_us != 0 && outlet.last.name_us <= now.plant;
@@ -630,6 +676,7 @@ void Outlets::restart(const Moment& now, bool goes_back) {
     outlet.waiting.clear();
     outlet.givers.clear();
     outlet.receipts.clear();
+    outlet.parts = {};
     if (outlet.keeper) outlet.keeper->on_clock_step();
     wake(outlet, now.plant);
   }

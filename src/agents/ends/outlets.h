@@ -12,6 +12,7 @@
 
 #include "ends/brought_inputs.h"
 #include "ends/forecast.h"
+#include "ends/part_words.h"
 #include "ends/sink_leases.h"
 #include "ends/stints.h"
 #include "frames/host.h"
@@ -115,6 +116,8 @@ class Outlets {
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
     absl::btree_map<GrantId, Giver> givers;
     BroughtInputs brought;
+    absl::btree_set<Revision> triggered;  // the generations whose specs are
+    PartWords parts;
     std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
     Micros timer_us = kNever;
     Micros known_from_us = kNever;  // the start of a cycle that was told before the clock's last step
@@ -145,9 +148,14 @@ class Outlets {
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
   bool tell_of_backlog(const Outlet& outlet, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
+  void erase(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
   void pass_keeper(Outlet& outlet, Word& word, const Moment& now);
   void tell(Outlet& outlet, Word word, const Moment& now);
+  void tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result, const Message& message,
+                     const Moment& now);
+  // Returns when to look again.
+  Micros tell_of_path(Outlet& outlet, const Moment& now);
   void count(Receipt& receipt);
 
   Host& host_;
@@ -163,6 +171,7 @@ class Outlets {
   std::uint64_t tags_ = 0;
   absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   std::map<Key, Outlet> outlets_;
+  std::map<Key, std::pair<Micros, PartWords>> former_parts_;  // of outlets that have gone, and since when
   absl::btree_set<std::pair<Micros, Key>> timers_;
 };
 

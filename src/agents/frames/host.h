@@ -27,6 +27,9 @@ class Host {
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
   virtual void announce_turns(const attachment::Program& /*source*/, HostTime /*first*/) {}
+  virtual void announce_pushes(const attachment::Program& /*source*/, HostTime /*until*/, std::uint32_t /*pace_kbps*/) {
+  }
+  virtual void answer_push(const attachment::Program& /*source*/, attachment::Uptake /*uptake*/) {}
   // A host whose sinks take each result at once has none to renew.
   virtual bool renew_lease(const attachment::Program& /*sink*/, PlantTime /*from*/, HostTime /*lease*/) {
     return false;

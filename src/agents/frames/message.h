@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "attachment/attachments.h"
 #include "dataplane/dataplane.h"
@@ -84,9 +85,12 @@ struct Message {
   attachment::Buffer payload;
   Lineage lineage;
   std::optional<protocol::HopEnds> dropped_on;  // a parcel with only news has this after its empty payload
+  std::string manifest;                         // of a triggered chain (frames/manifest.h); it goes on with the news
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
   [[nodiscard]] bool is_nothing() const { return is_alive() && label.content != Content::frame; }
+  // An instance of a triggered chain for which no part has come.
+  [[nodiscard]] bool is_idle() const { return label.content == Content::no_frame && !manifest.empty(); }
   // Why it has no payload, as a program is told.
   [[nodiscard]] attachment::Cause cause() const;
   // The source or stage that is at fault, if any.
@@ -127,7 +131,7 @@ struct ParcelHead {
 
 // So that a parcel, with all that is put around it, is one write to the kernel.
 inline constexpr std::size_t kMostParcelPayload = 41 * kFramePayload;
-inline constexpr std::size_t kMostParcelHead = 256;
+inline constexpr std::size_t kMostParcelHead = 256 + kMostManifestBytes;
 inline constexpr std::size_t kUsualParcelHead = 64;  // the most with any numbers that a plant reaches
 
 inline constexpr Micros kMostInjected = 10 * kSecond;

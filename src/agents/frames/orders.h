@@ -159,12 +159,13 @@ struct RunTime {
   std::uint8_t frames = 1;  // in the batch that took so long
 };
 
-// A sink has been given a result whose source has said when its picture was taken.
+// A sink has been given a result whose source has said when its picture was taken, or word of a part.
 struct ResultAge {
   std::string chain;
   NodeIndex sink = 0;
   Micros deadline_us = 0;
-  Micros age_us = 0;
+  std::optional<Micros> age_us;  // none for a part that has only a cause
+  bool is_beyond_rate = false;
 };
 
 // A sink has been given a result whose frame had fallen behind its booking on that hop.

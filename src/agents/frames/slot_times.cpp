@@ -61,6 +61,12 @@ std::size_t place_of_program(const Flow& flow, std::size_t source) {
   return !next.empty() && is_stretch(flow.legs[next.front()]) ? next.front() + 1 : source;
 }
 
+std::uint32_t pace_kbps_of(const Flow& flow, std::size_t source, Micros slot_us) {
+  const std::size_t place = place_of_program(flow, source);
+  if (place == source) return 0;
+  return static_cast<std::uint32_t>(std::int64_t{flow.grant().hops[place - 1].runs.front().amount} * 8'000 / slot_us);
+}
+
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us) {
   Micros latest_us = flow.places[place].is_sink() ? frame.release_us + flow.places[place].deadline_us : -kNever;
   for (const std::size_t hop : flow.places[place].next)

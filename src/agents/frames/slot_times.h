@@ -29,6 +29,8 @@ Micros sent_early_by(const Flow& flow, const protocol::Frame& frame, Micros slot
 
 // Where the program of a source has its frame: at the source's own place, or at the end of its stretch.
 std::size_t place_of_program(const Flow& flow, std::size_t source);
+// As attachment::Turn::pace_kbps, for the source at that place.
+std::uint32_t pace_kbps_of(const Flow& flow, std::size_t source, Micros slot_us);
 
 // The latest time at which the frame can reach that place of the path and still be served.
 Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);

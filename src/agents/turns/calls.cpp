@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "frames/manifest.h"
+#include "frames/slot_times.h"
 #include "model/state_copy.h"
 #include "model/timers.h"
 
@@ -149,12 +151,18 @@ std::int32_t exposure_from(HostTime taken, HostTime release) {
   return static_cast<std::int32_t>(taken_us - micros(release));
 }
 
-// 0 unless the source at that place is a hosted camera.
-std::uint32_t pace_kbps_of(const Flow& flow, std::size_t place, Micros slot_us) {
-  const auto& next = flow.places[place].next;
-  if (next.empty() || !is_stretch(flow.legs[next.front()])) return 0;
-  return static_cast<std::uint32_t>(std::int64_t{flow.grant().hops[next.front()].runs.front().amount} * 8'000 /
-                                    slot_us);
+// False if a triggered frame has come without its part, so that nobody knows its recipe.
+bool add_part_and_params(attachment::Turn& turn, const Spec& spec, const Message& message) {
+  const std::string* params = &spec.params;
+  if (spec.trigger) {
+    const std::optional<Manifest> manifest = manifest_of(message);
+    const Part* part = manifest ? manifest->frame_of(message.label.taken_us) : nullptr;
+    if (part == nullptr || manifest->recipe > spec.recipes.size()) return false;
+    turn.part_tag = part->tag;
+    if (manifest->recipe > 0) params = &spec.recipes[manifest->recipe - 1].params;
+  }
+  if (!params->empty()) turn.params = attachment::Buffer::copy_of({params->c_str(), params->size() + 1});
+  return true;
 }
 
 // The stage has too few inputs. That is no miss if all that could have come were skipped.
@@ -353,7 +361,8 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .waiting = {message.label},
                      .exposure_us = message.label.exposure_us,
                      .states = std::move(states),
-                     .spec = flow.holding.spec};
+                     .spec = flow.holding.spec,
+                     .manifest = message.manifest};
   if (!is_source) conduct_.note_frame(calls_.at(tags_).job(), now.plant);
   if (window.is_withheld) calls_.at(tags_).called_us = window.start_us;
   if (window.is_withheld || now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
@@ -380,7 +389,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .origins = std::move(origins),
                         .pace_kbps = is_source ? pace_kbps_of(flow, place, timing_.slot_us) : 0,
                         .taken = exposure_of(message.label, now)};
-  if (!spec.params.empty()) turn.params = attachment::Buffer::copy_of({spec.params.c_str(), spec.params.size() + 1});
+  if (!add_part_and_params(turn, spec, message)) return on_done({.tag = tags_, .cause = Cause::late}, now);
   if (stage == 0) return host_.call(program, std::move(turn));
   calls_.at(tags_).states.begin(flow, place, turn);
   lanes_[key.node].set_count(flow.places[place].node->spec.lanes);
@@ -655,6 +664,7 @@ void Calls::answer(const Call& call, const Label& asked) {
   const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us, asked.lapse};
   Answered& answered = answered_.emplace_back(
       Answered{{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
+  answered.message.manifest = call.manifest;
   if (call.lapse)
     answered.message.note_lapse(is_source ? frame.hop : frame.hop + 1, *call.lapse, call.finish_us, call.answered_us);
 }

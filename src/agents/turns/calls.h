@@ -54,6 +54,8 @@ class Calls {
   void inherit(const Flow& flow, const Moment& now);
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, Micros of_use_us, const Moment& now);
+  // For a triggered source, which gets no turns (ends/triggers.h).
+  void answer_for_source(Message message) { answered_.push_back({std::move(message), true}); }
   // The same with what its source has sent in the cycle before, if anything. It gets no turn for this.
   void borrow_frame(const Flow& flow, const protocol::Frame& frame);
   // At a join, `inputs` are those that have come, each with its place. Otherwise the message is the only one.
@@ -194,6 +196,7 @@ class Calls {
     std::optional<std::int32_t> exposure_us;  // as in Label
     TurnStates states;
     SpecPtr spec;  // whose params it got
+    std::string manifest;
 
     [[nodiscard]] Micros owed_us() const { return due_us - start_us; }
     // With a frame rate, that is longer than the period in its key.

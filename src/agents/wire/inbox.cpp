@@ -24,7 +24,7 @@ Inbox::Messages Inbox::add(const Flow& flow, const Parcel& parcel) {
   const std::size_t to = from + bytes.size();
   if (head.size > most_bytes(flow, frame.hop) || to > head.size)
     throw DecodeError("a parcel is larger than its message may be");
-  if (head.same_as != 0) return copy_of_sibling(flow, head);
+  if (head.same_as != 0) return copy_of_sibling(flow, parcel);
 
   const auto [found, is_new] = entries_.try_emplace({frame.release_us, frame.grant, frame.hop});
   Entry& entry = found->second;
@@ -45,8 +45,10 @@ Inbox::Messages Inbox::add(const Flow& flow, const Parcel& parcel) {
     entry.filled.emplace_back(from, to);
   }
   entry.missing -= bytes.size();
+  if (from == 0) entry.manifest = parcel.manifest;
   if (entry.missing > 0) return {};
-  Messages whole{Message{head.label, entry.payload, entry.lineage}};
+  Messages whole{Message{
+      .label = head.label, .payload = entry.payload, .lineage = entry.lineage, .manifest = std::move(entry.manifest)}};
   for (Message& copy : std::exchange(entry.copies, {})) whole.push_back(std::move(copy));
   if (flow.siblings->flows.size() == 1) entries_.erase(found);
   return whole;
@@ -71,7 +73,8 @@ attachment::Buffer Inbox::buffer_for(const Flow& flow, const Parcel& parcel) {
   return reader ? host_.buffer_for(*reader, parcel.head.size) : attachment::Buffer(parcel.head.size);
 }
 
-Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head) {
+Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const Parcel& parcel) {
+  const ParcelHead& head = parcel.head;
   const protocol::Frame& frame = head.label.frame;
   for (const Flow* other : flow.siblings->flows) {
     if (other->holding.id != head.same_as) continue;
@@ -80,6 +83,7 @@ Inbox::Messages Inbox::copy_of_sibling(const Flow& flow, const ParcelHead& head)
     const StageSet behind = stages_behind(*flow.holding.spec, flow.places[frame.hop].message);
     Entry& entry = found->second;
     Message copy{head.label, entry.payload, entry.lineage.lent(head.same_as, frame.grant, behind)};
+    copy.manifest = parcel.manifest;
     if (entry.missing == 0) return {std::move(copy)};
     // The sender's host may need longer for a large frame than its slots last.
     if (entry.copies.size() < flow.siblings->flows.size()) entry.copies.push_back(std::move(copy));

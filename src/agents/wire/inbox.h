@@ -44,6 +44,7 @@ class Inbox {
   struct Entry {
     attachment::Buffer payload;
     Lineage lineage;
+    std::string manifest;
     absl::InlinedVector<std::pair<std::size_t, std::size_t>, 1> filled;  // from and to, without overlap
     std::size_t missing = 0;
     std::vector<Message> copies;  // that have overtaken its last parcel
@@ -51,7 +52,7 @@ class Inbox {
   };
 
   attachment::Buffer buffer_for(const Flow& flow, const Parcel& parcel);
-  Messages copy_of_sibling(const Flow& flow, const ParcelHead& head);
+  Messages copy_of_sibling(const Flow& flow, const Parcel& parcel);
 
   Host& host_;
   absl::btree_map<Key, Entry> entries_;         // a whole one stays if a sibling may name it

@@ -1,5 +1,7 @@
 #include "wire/parcel.h"
 
+#include <utility>
+
 #include "base/codec.h"
 
 namespace hollowmere::carrier {
@@ -9,6 +11,11 @@ Parcel read_parcel(std::string_view bytes) {
   Parcel parcel{decoder.get<ParcelHead>(), decoder.get<std::string_view>()};
   const ParcelHead& head = parcel.head;
   const protocol::Frame& frame = head.label.frame;
+  // A manifest stands before the payload, and in news in its place. So other chains' parcels need no byte for it.
+  if (frame.fate != Fate::on_time || !decoder.done()) {
+    parcel.manifest = std::exchange(parcel.payload, frame.fate == Fate::on_time ? decoder.get<std::string_view>() : "");
+    if (parcel.manifest.size() > kMostManifestBytes) throw DecodeError("a manifest is too long");
+  }
   if (frame.fate != Fate::on_time && !decoder.done()) parcel.dropped_on = decoder.get<protocol::HopEnds>();
   if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
       frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())

@@ -12,6 +12,7 @@ struct Parcel {
   ParcelHead head;
   std::string_view payload;
   std::optional<protocol::HopEnds> dropped_on;
+  std::string manifest;        // only a message's first parcel has it
   attachment::Buffer message;  // of its whole message, if the payload has been put in its place there
 };
 

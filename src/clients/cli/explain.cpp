@@ -239,6 +239,7 @@ void print_ages(const json::value& chain) {
         time("median_us"), time("p99_us"), time("longest_us"), counted(integer_of(ages, "samples"), "recent result"));
     if (integer_of(ages, "too_old") > 0)
       say("  Older than the deadline of {}: {}.", time("deadline_us"), text_of(ages, "too_old"));
+    if (integer_of(ages, "beyond_rate") > 0) say("  Beyond its trigger's rate: {}.", text_of(ages, "beyond_rate"));
   }
 }
 
@@ -296,10 +297,16 @@ int explain(const Arguments& arguments) {
     const json::array& all = client::list_of(chain, end + "s");
     return all.size() > 1 ? some_of(all) : text_of(chain, end);
   };
-  say("{} is {} (revision {}): from {} to {} every {}, within {}, missing at most {:g}.", text_of(chain, "id"),
+  const json::value& trigger = field_of(chain, "trigger");
+  const std::string period = duration_text(number_of(chain, "period_us"));
+  say("{} is {} (revision {}): from {} to {} {}, within {}, missing at most {:g}.", text_of(chain, "id"),
       text_of(chain, "state"), text_of(chain, "revision"), ends("source"), ends("sink"),
-      duration_text(number_of(chain, "period_us")), duration_text(number_of(chain, "deadline_us")),
+      trigger.is_null() ? "every " + period : "at each trigger", duration_text(number_of(chain, "deadline_us")),
       number_of(chain, "max_miss"));
+  if (!trigger.is_null()) {
+    say("Its triggers are {} apart, in bursts of up to {}. It books an instance every {}, for which a frame waits.",
+        duration_text(number_of(trigger, "min_gap_us")), text_of(trigger, "burst"), period);
+  }
   for (const char* end : {"source", "sink"}) {
     if (client::flag_of(chain, fmt::format("{}_missing", end)))
       say("No program is attached as its {} on {}{}.", end, ends(end) == text_of(chain, end) ? "" : "one or more of ",

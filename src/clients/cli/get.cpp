@@ -41,6 +41,7 @@ void print_to_keep(client::Client& client, json::value list) {
 }
 
 std::string period_of(const json::value& spec, double cycle_us) {
+  if (field_of(spec, "trigger").is_object()) return "triggered";
   if (!field_of(spec, "rate_hz").is_null()) return fmt::format("{:g} Hz", client::number_of(spec, "rate_hz"));
   const double period_us = field_of(spec, "period_us").is_null() ? cycle_us : client::number_of(spec, "period_us");
   return period_us > 0 ? duration_text(period_us) : "the cycle";

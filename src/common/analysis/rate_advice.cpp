@@ -27,6 +27,10 @@ std::string waste_of_rate(const Timing& timing, const Spec& spec) {
 }
 
 std::string wait_of_rate(const Timing& timing, const Spec& spec) {
+  if (spec.trigger) {
+    return fmt::format("a frame waits up to {} us for its turn, which is `burst` times the standing period_us of {}",
+                       instance_wait_us(spec, spec.deadline_us), spec.period_us);
+  }
   if (!spec.rate || spec.rate.wait_us(0) <= 2 * Micros{timing.slot_us}) return {};
   const Micros wait_us = spec.rate.wait_us(spec.deadline_us);
   Rate quicker = Rate::in_pattern(spec.rate.millihertz, 1, timing.slot_us);

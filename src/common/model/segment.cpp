@@ -85,9 +85,9 @@ std::int64_t paced_bytes(const Plant& plant, NodeIndex sender, NodeIndex receive
 }
 
 PacedMessage message_in(const Plant& plant, const Spec& spec, const Segment& segment, Message message) {
-  return PacedMessage(
-      paced_bytes(plant, segment.sender(plant), segment.receiver(plant), bytes_of(spec, message), spec.attached),
-      full_frame(plant));
+  return PacedMessage(paced_bytes(plant, segment.sender(plant), segment.receiver(plant),
+                                  with_manifest(spec, bytes_of(spec, message)), spec.attached),
+                      full_frame(plant));
 }
 
 void bind_segments(Grant& grant, const Spec& spec, const Plant& plant) {

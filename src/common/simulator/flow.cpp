@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "model/paced_bytes.h"
 #include "model/passive.h"
 #include "model/pattern.h"
 #include "model/state.h"
@@ -97,7 +98,7 @@ Flow::Leg Flow::leg_of(const Grant& grant, const WalkedHop& hop) const {
       leg.batch.lengths.push_back(job_slots(stage, node, slot_us, frames));
   } else if (hop.hop->is_paced()) {
     const NodeIndex receiver = segment_at(grant.hops, hop.index).receiver(plant_);
-    leg.work = paced_bytes(plant_, at, receiver, bytes_of(spec_, hop.message), spec_.attached);
+    leg.work = paced_bytes(plant_, at, receiver, with_manifest(spec_, bytes_of(spec_, hop.message)), spec_.attached);
     leg.jitter = &stall_of(plant_, at);
     leg.delay_us = clock_ahead_us(receiver) == leg.clock_ahead_us ? plant_.timing().clock_error_us : 0;
   } else {
@@ -310,7 +311,9 @@ void Flow::judge(const Journey& journey) {
     const std::optional<HopIndex> last = journey.path.arrivals[sink];
     if (!last) continue;
     const Arrival& arrival = journey.arrivals[*last];
-    const bool is_on_time = arrival.at_us <= journey.release_us + sinks_[sink].deadline_us;
+    // Each triggered frame is taken to have waited for its instance as long as one can.
+    const Micros since_us = journey.release_us - (spec_.trigger ? instance_wait_us(spec_, 0) : 0);
+    const bool is_on_time = arrival.at_us <= since_us + sinks_[sink].deadline_us;
     tallies_[sink].fate = std::min(tallies_[sink].fate, is_on_time ? Fate::on_time : arrival.miss);
   }
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "admission/standing_period.h"
 #include "admission/together.h"
 #include "base/error.h"
 #include "base/sorted.h"
@@ -81,7 +82,7 @@ Capacity capacity_for(const ledger::Tables& tables, std::span<const SpecPtr> set
                      tables.plant->nodes().size() + capacity.copies * devices.size() +
                          (std::ranges::lower_bound(devices, source.node) - devices.begin()));
     }
-    return Applicant{std::make_shared<const Spec>(std::move(spec))};
+    return Applicant{with_standing_period(planner, grown.plant, std::make_shared<const Spec>(std::move(spec)))};
   };
 
   progress.total = options.limit;

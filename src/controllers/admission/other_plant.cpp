@@ -9,6 +9,7 @@
 
 #include "admission/booking.h"
 #include "admission/plan_request.h"
+#include "admission/standing_period.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "base/error.h"
@@ -63,6 +64,8 @@ void admit(repair::Rehearsal& rehearsal, std::vector<Applicant>& applicants, std
   planner::Planner& planner = rehearsal.planner();
   progress.done = 0;
   progress.total = applicants.size();
+  for (Applicant& applicant : applicants)
+    applicant.spec = with_standing_period(planner, rehearsal.ledger().tables().plant, applicant.spec);
   plan_together(planner, applicants, {}, progress);
   for (std::size_t index = 0; index < applicants.size(); ++index) {
     Applicant& applicant = applicants[index];

@@ -8,6 +8,7 @@
 
 #include "admission/add_copy.h"
 #include "admission/edit.h"
+#include "admission/standing_period.h"
 #include "admission/together.h"
 #include "analysis/suggested.h"
 #include "ledger/changes/kept_chains.h"
@@ -382,6 +383,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
   absl::flat_hash_set<std::string_view> retired;
   for (ledger::Step& step : decide.steps) {
     add_copy_if_needed(ledger, step);
+    keep_standing_period(ledger, step);
     const std::string& id = ledger::id_of(step);
     const bool is_put = std::holds_alternative<ledger::Put>(step);
     request.present.push_back(retired.contains(id) ? nullptr : is_put ? ledger.find_live(id) : ledger.find(id));
@@ -423,6 +425,11 @@ void read_ledger(const ledger::Ledger& ledger, Request& request) {
 
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
   std::vector<ledger::Step>& steps = request.decide.steps;
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    if (auto* put = std::get_if<ledger::Put>(&steps[index]);
+        put != nullptr && !request.unchanged[index] && put->grants.empty())
+      put->spec = with_standing_period(planner, request.plant, put->spec);
+  }
   for (;;) {
     Grants booked = plan_as_given(planner, request, progress);
     bool has_other_specs = false;

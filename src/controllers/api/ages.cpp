@@ -38,8 +38,9 @@ std::vector<Ages> ages_of(const AgesByChain& all, const Spec& spec) {
       if (one->sink != sink.node || one->deadline_us != sink.deadline_us) continue;
       sum.recent.add(one->recent);
       sum.too_old += one->too_old;
+      sum.beyond_rate += spec.trigger ? one->beyond_rate : 0;
     }
-    if (!sum.recent.bins.empty()) sums.push_back(std::move(sum));
+    if (!sum.recent.bins.empty() || sum.beyond_rate > 0) sums.push_back(std::move(sum));
   }
   return sums;
 }
@@ -58,18 +59,21 @@ void add_ages(Object& out, const controller::Cluster& cluster, const Spec& spec,
         .add("longest_us", ages.recent.longest_us)
         .add("too_old", ages.too_old)
         .add("is_too_old", is_too_old(ages));
+    if (spec.trigger) entry.add("beyond_rate", ages.beyond_rate);
   });
 }
 
-std::vector<std::string> too_old_among(std::span<const ChainPtr> chains, const controller::Cluster& cluster) {
-  std::vector<std::string> ids;
+void note_ages(Census& census, const controller::Cluster& cluster) {
   const AgesByChain all = ages_in(cluster);
-  if (all.empty()) return ids;
-  for (const ChainPtr& chain : chains) {
-    if (!chain->over() && std::ranges::any_of(ages_of(all, *chain->spec), is_too_old)) ids.push_back(chain->id());
+  if (all.empty()) return;
+  for (const ChainPtr& chain : census.of_note) {
+    if (chain->over()) continue;
+    const std::vector<Ages> own = ages_of(all, *chain->spec);
+    if (std::ranges::any_of(own, is_too_old)) census.too_old.push_back(chain->id());
+    if (std::ranges::any_of(own, &Ages::beyond_rate)) census.beyond_rate.push_back(chain->id());
   }
-  std::ranges::sort(ids);
-  return ids;
+  std::ranges::sort(census.too_old);
+  std::ranges::sort(census.beyond_rate);
 }
 
 }  // namespace hollowmere::api

@@ -20,7 +20,9 @@ struct Census {
   std::size_t protected_but_on_host = 0;  // not among those (model/host_loss.h)
   std::vector<ChainPtr> of_note;          // all that are attached, are in a change or may fall short, and maybe others
   Micros now_us = 0;                      // plant time, which may be later than that of the ledger's last entry
-  std::vector<std::string> too_old;  // as in api/ages.h; only census_of fills it in, since the ledger does not know
+  // Sorted ids, as in api/ages.h. Only census_of fills them in, since the ledger does not know.
+  std::vector<std::string> too_old;
+  std::vector<std::string> beyond_rate;
   std::map<NodeIndex, AgentUse> agent_uses;  // of the agents that have real frames, by Machines::agent_of
 
   [[nodiscard]] std::size_t count(State state) const { return by_state[static_cast<std::size_t>(state)]; }

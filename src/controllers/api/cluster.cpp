@@ -133,7 +133,7 @@ Refusal why_not_ready(const Cluster& cluster) {
 Census census_of(const controller::Reply& reply, const Context& context) {
   Census census = reply.view ? context.surveys.census(*reply.view) : Census();
   if (reply.cluster) census.now_us = std::max(census.now_us, reply.cluster->plant_us.value_or(0));
-  if (reply.cluster) census.too_old = too_old_among(census.of_note, *reply.cluster);
+  if (reply.cluster) note_ages(census, *reply.cluster);
   return census;
 }
 

@@ -280,6 +280,8 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
   add_nodes(out, "without", plant, chain.without);
   if (spec.attached) out.add("source_missing", chain.source_missing).add("sink_missing", chain.sink_missing);
   if (spec.rate) add_rate(out, plant, spec);
+  if (spec.trigger)
+    Object(out.key("trigger")).add("min_gap_us", spec.trigger.min_gap_us).add("burst", spec.trigger.burst);
   if (chain.change_id() != 0) out.add("change_id", chain.change_id());
   format::write_waits(out.text(), chain, plant);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);

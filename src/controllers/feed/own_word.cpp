@@ -42,7 +42,7 @@ void keep_own_word(protocol::Timings& timings, const Plant& plant, std::span<con
   });
   std::erase_if(timings.ages, [&](const protocol::Ages& one) {
     return !speaks_for(plant, hosted, one.sink) || !one.recent.is_valid() || one.too_old < 0 ||
-           one.too_old > one.recent.samples();
+           one.too_old > one.recent.samples() || one.beyond_rate < 0 || one.beyond_rate > INT32_MAX;
   });
   std::erase_if(timings.saved_late, [&](const protocol::SavedLate& one) {
     constexpr std::int64_t kMostResults = std::int64_t{1} << 36;  // so that no sum overflows

@@ -7,6 +7,7 @@
 #include "analysis/proof.h"
 #include "model/frames.h"
 #include "model/loans.h"
+#include "model/paced_bytes.h"
 #include "model/state_copy.h"
 #include "planner/suspects.h"
 
@@ -89,8 +90,8 @@ void CostModel::open_layer(std::size_t layer) {
   exact_bytes_ = work_on(kAnyLink, layer);
   bytes_ = static_cast<float>(exact_bytes_);
   if (plant_.has_segments()) {
-    paced_bytes_ = hollowmere::paced_bytes(plant_, layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes,
-                                           spec_->attached);
+    paced_bytes_ = hollowmere::paced_bytes(
+        plant_, with_manifest(*spec_, layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes), spec_->attached);
     has_jumbo_frames_ = paced_bytes_ < exact_bytes_;
   }
   byte_share_ = filter_.empty ? 0 : bytes_ / typical_bytes_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "model/paced_bytes.h"
 #include "model/passive.h"
 #include "model/protection.h"
 
@@ -77,7 +78,8 @@ void SegmentFitter::add_draft(std::size_t first, std::size_t layer, SearchFilter
   while (plant_.is_passive(plant_.to(route[last].resource))) ++last;
   const NodeIndex sender = plant_.from(route[first].resource);
   const std::int64_t payload = layer == 0 ? spec_->bytes : spec_->stages[layer - 1].out_bytes;
-  const std::int64_t bytes = paced_bytes(plant_, sender, plant_.to(route[last].resource), payload, spec_->attached);
+  const std::int64_t bytes =
+      paced_bytes(plant_, sender, plant_.to(route[last].resource), with_manifest(*spec_, payload), spec_->attached);
   Draft draft{first, last + 1, PacedMessage(bytes, full_frame(plant_)), room_.first_draw(sender, layer, bytes)};
   for (const NodeIndex end : {sender, plant_.to(route[last].resource)}) {
     if (plant_.is_hosted(end)) draft.draw.queue_class = class_of(plant_.nodes()[end]);

@@ -67,7 +67,7 @@ class Cabling:
 
         Agents put 154 bytes into each frame of an attached chain. A hosted device does not.
         """
-        size, nodes = specs.size(spec, message), self.stops(hop)
+        size, nodes = specs.booked_size(spec, message), self.stops(hop)
         if spec.get("attached") and not self.hosts(nodes[0]) and not self.hosts(nodes[-1]):
             size += 154 * max(-(-size // (self.mtu - 154)), 1)
         full = max(size - 1, 0) // self.mtu

@@ -31,7 +31,7 @@ class Proof(Walk):
             steps = self._steps(spec, hop, message)
             ends.append((hop.get("node") or self.cabling.stops(hop)[-1], message, [path + steps for path in paths]))
         bound = self._exact if self._independent and spec.get("max_miss", 1) > 0 else self._least_sum
-        return max(sum(bound(path, grant["release_us"] + deadline_us) for path in paths)
+        return max(sum(bound(path, grant["release_us"] + deadline_us - specs.trigger_wait_us(spec)) for path in paths)
                    for sink, (wanted, deadline_us) in specs.sinks(spec).items()
                    for node, message, paths in ends if (node, message) == (sink, wanted))
 
@@ -53,7 +53,7 @@ class Proof(Walk):
             length = specs.job_slots(spec["stages"][message], part, self.slot_us)[hop.get("seats", 1) - 1]
             done, delay_us = [self._computed(hop["runs"], slot, length) for slot in slots], 0
         elif "link" in hop:
-            part, size = self.links[hop["link"]], specs.size(spec, message)
+            part, size = self.links[hop["link"]], specs.booked_size(spec, message)
             done = [self._sent(hop["runs"], slot, size, self.limits[part["id"], hop["from"]]) for slot in slots]
             delay_us = part.get("delay_us", 0) + self.clock_error_us
         else:

@@ -21,6 +21,11 @@ def period_us(plant, spec):
     return 1e6 / spec["rate_hz"] if "rate_hz" in spec else spec.get("period_us", plant["cycle_us"])
 
 
+def trigger_wait_us(spec):
+    """How much of its deadline a frame of a burst may spend before its instance."""
+    return spec["trigger"].get("burst", 1) * spec["period_us"] if "trigger" in spec else 0
+
+
 def startup_s(spec):
     return sum(stage.get("startup_us", 0) for stage in spec["stages"]) / 1e6
 
@@ -82,6 +87,11 @@ def size(spec, message):
     own = sources(spec).get(message, 0) if isinstance(message, str) else spec["stages"][message]["out_bytes"]
     return own + sum(spec["stages"][index]["state_bytes"] + 64 for index, sink in keepers(spec).items()
                      if message == sink or index in _stages_behind(spec, message))
+
+
+def booked_size(spec, message):
+    """A triggered chain's real messages also name the latest parts."""
+    return size(spec, message) + (512 if spec.get("attached") and "trigger" in spec else 0)
 
 
 def job_slots(stage, node, slot_us):

@@ -24,6 +24,9 @@ class Walk:
 
     def fault(self, spec, grant, wait_us):
         arrivals, senders = [], specs.senders(spec, specs.period_us(self.plant, spec))
+        if "trigger" in spec and spec["period_us"] > spec["trigger"]["min_gap_us"]:
+            return "has fewer instances than its triggers need"
+        wait_us = max(wait_us, specs.trigger_wait_us(spec))
         try:
             for hop, after, message in specs.hops(grant):
                 taken = [arrivals[index] for index in after]
@@ -48,7 +51,7 @@ class Walk:
         if self.cabling.lacks_agent(link["a"]) or self.cabling.lacks_agent(link["b"]):
             raise Stuck(f"holds slots on {link['id']}, where no agent keeps to them")
         ready = ceil(taken[0].time_us / self.slot_us)
-        if not (done := self._sent(hop["runs"], ready, specs.size(spec, message), self.limits[link["id"], at])):
+        if not (done := self._sent(hop["runs"], ready, specs.booked_size(spec, message), self.limits[link["id"], at])):
             raise Stuck(f"has too little budget on {link['id']}")
         to = link["b"] if at == link["a"] else link["a"]
         return Arrival(to, message, done * self.slot_us + link.get("delay_us", 0) + self.clock_error_us,

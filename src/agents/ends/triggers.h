@@ -1,0 +1,83 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+#include <deque>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "ends/part_queue.h"
+#include "ends/stints.h"
+#include "frames/host.h"
+#include "frames/instance.h"
+
+namespace hollowmere::carrier {
+
+// Takes the turns of triggered sources in their place, and answers each with a frame that has been pushed. A turn stays
+// open until its frame's last chance, so a hosted camera's picture can cross its cable in the time that is booked for
+// that. A turn for which nothing has come goes on empty, which frees its claims and shows the sinks that the path
+// works. As with any source, the grants of one cycle share one turn. Each frame names its source's place.
+class Triggers {
+ public:
+  Triggers(Host& host, Stints& stints, Report& report, const Moment& now)
+      : host_(host), stints_(stints), report_(report), now_(now) {}
+
+  // The source's turns on this grant begin at that plant time.
+  void expect(const Flow& flow, std::size_t place, Micros first_turn_us);
+  // Call `close` with the same frame at `until_us`.
+  void open(const Flow& flow, const protocol::Frame& frame, Micros until_us, std::uint32_t pace_kbps);
+  void close(const Flow& flow, const protocol::Frame& frame);
+  // The grant gets what was sent in the cycle before, if anything.
+  void borrow(const Flow& flow, const protocol::Frame& frame);
+
+  void on_push(attachment::Push push);
+  void on_presence(const attachment::Presence& presence);
+  [[nodiscard]] std::vector<Message> take_answered() { return std::exchange(answered_, {}); }
+
+  void sweep();
+  // After a step of the clock.
+  void clear();
+
+ private:
+  using Key = std::pair<ChainKey, std::uint64_t>;  // and the device's name
+
+  struct Turn {
+    Instance instance;
+    Micros until_us = 0;
+    bool follows_a_break = false;
+    SpecPtr spec;
+    Observation subject;  // names the source's entry of a checklist
+    absl::InlinedVector<protocol::Frame, 1> waiting;
+    std::optional<Message> answer;
+  };
+
+  struct Camera {
+    NodeIndex device = 0;
+    SpecPtr spec;  // of its last turn, or else of the first
+    PartQueue queue;
+    std::deque<Turn> turns;  // those that are open, and the last before them
+    Instance last;
+    Micros first_turn_us = -kNever;  // on the grant that has last been started
+  };
+
+  static Key key_of(const Flow& flow, std::size_t place);
+  static Key key_of(const attachment::Program& source);
+  [[nodiscard]] bool is_served_here(const Camera& camera, Micros taken_us) const;
+  void share(Turn& turn, const Flow& flow, const protocol::Frame& frame);
+  // Answers the turns that have a frame, and those up to that instance in any case.
+  void answer(Key key, Camera& camera, Micros over_us = -kNever);
+  void send(const Turn& turn, protocol::Frame frame);
+
+  Host& host_;
+  Stints& stints_;
+  Report& report_;
+  const Moment& now_;
+  absl::flat_hash_map<Key, Camera> cameras_;
+  absl::flat_hash_set<Key> attached_;
+  std::vector<Message> answered_;
+  Micros swept_us_ = -kNever;
+};
+
+}  // namespace hollowmere::carrier

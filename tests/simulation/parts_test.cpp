@@ -1,0 +1,301 @@
+// Triggered chains: each part that a source pushes gets one word at its sink, in order, and within the deadline of its
+// trigger.
+
+#include <gmock/gmock.h>
+#include <cstdlib>
+#include <sstream>
+
+#include "model/hosted.h"
+#include "simulation/script.h"
+
+namespace hollowmere::simulation {
+namespace {
+
+using attachment::Cause;
+using Kind = Breakdowns::Kind;
+
+enum class Wiring : std::uint8_t { agent_switches, one_host, two_hosts };
+
+// A camera in the first cell and a PLC in the last. Each edge node has "m".
+class PartLine : public Script {
+ public:
+  explicit PartLine(Wiring wiring, std::uint64_t seed = 1)
+      : Script(seed, [wiring](Layout& layout) {
+          if (wiring == Wiring::agent_switches) return;
+          for (Node& node : layout.nodes) {
+            node.passive = node.kind == NodeKind::network_switch;
+            node.buffer_bytes = node.passive ? 2'000'000 : 0;
+          }
+          layout.nodes[camera_of(0)].hosts = {edge_of(0)};
+          layout.nodes[plc_of(2)].hosts = {edge_of(2)};
+          if (wiring == Wiring::one_host) return;
+          layout.nodes[camera_of(0)].hosts.push_back(edge_of(1));
+          layout.nodes[plc_of(2)].hosts.push_back(edge_of(1));
+        }) {
+    for (const NodeIndex cell : {0, 1, 2}) start_model("m", edge_of(cell));
+    spec.sink = plc_of(2);
+    spec.deadline_us = 150'000;
+    spec.trigger = {60'000, 1};
+    spec.recipes = {{"1", "1"}, {"2", "2"}};
+  }
+
+  // Each of the camera's hosts gets the picture, so long after its trigger.
+  void trigger(Micros cable_us = 0) {
+    const attachment::Program source{attachment::Role::source, plant->nodes()[camera_of(0)].id, spec.id};
+    const attachment::Push push = parts.trigger(source, world.any_of(std::array{"", "1", "2"}), spec.bytes, tag_bytes);
+    world.after(cable_us, [this, push, cable_us] {
+      for (const NodeIndex node : possible_hosts(*plant, camera_of(0))) {
+        Agents::Host& host = agents.host_of(node);
+        if (host.process.running() && host.machine) host.machine->push(push, cable_us);
+      }
+    });
+  }
+
+  // As close together as the spec allows, or with pauses.
+  void run_parts(Micros span) {
+    for (const Micros end = world.now() + span; world.now() < end;) {
+      const std::uint32_t burst = 1 + world.below(spec.trigger.burst);
+      for (std::uint32_t part = 0; part < burst; ++part) trigger();
+      run(burst * spec.trigger.min_gap_us + (world.percent(50) ? 0 : world.between(0, 100'000)));
+    }
+    run(spec.deadline_us);
+  }
+
+  [[nodiscard]] const Parts::Log& log() { return parts.log_of(spec.id); }
+  [[nodiscard]] std::vector<Parts::Heard> heard() {
+    return log().heard.empty() ? std::vector<Parts::Heard>() : log().heard.begin()->second;
+  }
+  // The causes of the parts from that one on, with `absent` for one that has had no word.
+  [[nodiscard]] std::vector<Cause> causes(std::size_t first = 0) {
+    std::vector<Cause> all(log().pushed.size(), Cause::absent);
+    for (const Parts::Heard& word : heard()) {
+      const bool is_in_time = word.at <= log().pushed[word.number].at + spec.deadline_us;
+      all[word.number] = word.cause == Cause::none && !is_in_time ? Cause::late : word.cause;
+    }
+    return {all.begin() + static_cast<std::ptrdiff_t>(first), all.end()};
+  }
+  void expect_results_for(Micros span) {
+    const std::size_t first = log().pushed.size();
+    run_parts(span);
+    EXPECT_THAT(causes(first), ::testing::Each(Cause::none));
+  }
+  // Those that an agent took, and that have neither had a word nor been counted as skipped.
+  [[nodiscard]] std::size_t untold() {
+    std::size_t count = std::ranges::count_if(log().pushed, [](const auto& one) { return !one.takers.empty(); });
+    for (const Parts::Heard& word : heard()) count -= 1 + word.skipped;
+    return count;
+  }
+  [[nodiscard]] const Grant& grant() const { return *status(spec.id)->grants.front().grant; }
+  [[nodiscard]] NodeIndex stages_node() const { return grant().programs.front().node; }
+  void set_mode(NodeIndex node, Mode mode) { ask(controller::Write{{ledger::SetMode{{node_part(node)}, mode}}}); }
+
+  Parts& parts = agents.programs.parts;
+  Spec spec = line("c", "m");
+  std::size_t tag_bytes = 4;
+};
+
+class TriggeredLine : public ::testing::TestWithParam<Wiring> {};
+INSTANTIATE_TEST_SUITE_P(Wirings, TriggeredLine,
+                         ::testing::Values(Wiring::agent_switches, Wiring::one_host, Wiring::two_hosts));
+
+TEST_P(TriggeredLine, EachPartOfABurstHasItsResultWithinTheDeadlineOfItsTrigger) {
+  for (const std::int32_t burst : {1, 5}) {
+    PartLine plant(GetParam());
+    plant.spec.trigger = {20'000, burst};
+    plant.admit(plant.spec);
+    plant.expect_results_for(3 * kSecond);
+    EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
+  }
+}
+
+TEST_P(TriggeredLine, AdmissionShortensTheStandingPeriodUntilThePathFits) {
+  PartLine plant(GetParam());
+  plant.spec.trigger.burst = 7;
+  plant.spec.deadline_us = 7 * plant.spec.period_us + 1;
+  plant.admit(plant.spec);
+  EXPECT_LT(plant.status("c")->spec->period_us, plant.spec.period_us);
+  plant.expect_results_for(2 * kSecond);
+}
+
+TEST(TriggeredCamera, ItsPictureCrossesTheCableInTheTimeThatIsBookedForThat) {
+  PartLine plant(Wiring::one_host);
+  plant.spec.bytes = 20'000;
+  plant.spec.deadline_us = 70'000;
+  plant.spec.trigger.min_gap_us = plant.spec.period_us;
+  plant.admit(plant.spec);
+  const Micros cable_us = Micros{plant.grant().hops.front().runs.front().count} * plant.plant->timing().slot_us;
+  ASSERT_GT(cable_us, 2'000);
+  for (int part = 0; part < 200; ++part) {
+    plant.trigger(cable_us - 500);
+    plant.run(plant.spec.period_us + 137);
+  }
+  plant.run(kSecond);
+  EXPECT_THAT(plant.causes(), ::testing::Each(Cause::none));
+}
+
+TEST_P(TriggeredLine, FramesBeyondTheRateGetAWordAndDelayNoOther) {
+  PartLine plant(GetParam());
+  plant.spec.deadline_us = 70'000;
+  plant.admit(plant.spec);
+  plant.admit(plant.line("other", "m", 1));
+  for (int part = 0; part < 600; ++part) {
+    plant.trigger();
+    plant.run(plant.world.between(1'000, 8'000));
+  }
+  plant.run(kSecond);
+  const std::vector<Cause> causes = plant.causes();
+  std::size_t in_free_room = 0;
+  for (std::size_t number = 0; number < causes.size(); ++number) {
+    const bool is_beyond = plant.log().pushed[number].is_beyond_rate;
+    EXPECT_THAT(causes[number], ::testing::AnyOf(Cause::none, is_beyond ? Cause::late : Cause::none)) << number;
+    in_free_room += is_beyond && causes[number] == Cause::none ? 1 : 0;
+  }
+  EXPECT_GT(in_free_room, 20);
+  EXPECT_THAT(plant.agents.programs.log_of("other").heard,
+              ::testing::Each(::testing::Field(&Programs::Frame::cause, Cause::none)));
+}
+
+TEST(TriggeredCamera, ThePartsThatADeadPathHasLostAreToldByTheirTagsOrCounted) {
+  for (const std::size_t tag_bytes : {4, 64}) {
+    PartLine plant(Wiring::agent_switches);
+    plant.tag_bytes = tag_bytes;
+    plant.spec.readmit = true;
+    plant.spec.stages[0].on = {edge_of(1)};
+    plant.admit(plant.spec);
+    plant.run_parts(kSecond);
+    plant.breakdowns.inflict(Kind::kill, edge_of(1));
+    plant.run_parts(kSecond);
+    plant.breakdowns.heal();
+    plant.run_parts(8 * kSecond);
+    EXPECT_THAT(plant.causes(), ::testing::Contains(::testing::AnyOf(Cause::lost, Cause::no_grant)));
+    EXPECT_EQ(plant.untold(), 0);
+    EXPECT_EQ(std::ranges::any_of(plant.heard(), &Parts::Heard::skipped), tag_bytes == 64);
+    plant.expect_results_for(kSecond);
+  }
+}
+
+TEST(TriggeredCamera, WithAnHourBetweenPartsASinkHearsOfALostPathAndItsRepairWithinTwoSeconds) {
+  PartLine plant(Wiring::agent_switches);
+  plant.spec.trigger.min_gap_us = kLongestGap;
+  plant.spec.deadline_us = 10 * kSecond;
+  plant.admit(plant.spec);
+  plant.run(kSecond);
+  const NodeIndex node = plant.stages_node();
+  const std::size_t before = plant.log().of_path.size();
+  EXPECT_EQ(plant.log().of_path.back().cause, Cause::nothing);
+  plant.breakdowns.inflict(Kind::kill, node);
+  plant.run(2 * kSecond);
+  EXPECT_THAT(std::span(plant.log().of_path).subspan(before),
+              ::testing::Contains(::testing::Field(&Parts::Heard::cause, ::testing::Ne(Cause::nothing))));
+  EXPECT_EQ(plant.log().of_path.back().cause, Cause::nothing);
+  EXPECT_EQ(plant.status("c")->state, State::running);
+  EXPECT_NE(plant.stages_node(), node);
+}
+
+TEST(TriggeredCamera, AResultIsHeldUntilItsTimeAfterTheTriggerAndThePathIsToldMeanwhile) {
+  PartLine plant(Wiring::two_hosts);
+  plant.spec.deadline_us = 5 * kSecond;
+  plant.spec.deliver_at_us = 4 * kSecond;
+  plant.admit(plant.spec);
+  plant.expect_results_for(kSecond);
+  for (const Parts::Heard& word : plant.heard())
+    EXPECT_NEAR(word.at - plant.log().pushed[word.number].at, plant.spec.deliver_at_us, 1'000);
+  EXPECT_GT(plant.log().of_path.size(), 15);
+  EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
+}
+
+TEST(TriggeredCamera, ATrialDoesNotWaitForTheNextPart) {
+  PartLine plant(Wiring::one_host);
+  plant.spec.trigger.min_gap_us = kLongestGap;
+  plant.admit(plant.spec);
+  plant.spec.recipes.push_back({"3", "3"});
+  const ChangeId change = plant.put(plant.spec).changes.at(0);
+  plant.run(4 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+}
+
+TEST(TriggeredCamera, AModelThatFailsItsPartsIsTakenBackHoweverFarApartTheyAre) {
+  PartLine plant(Wiring::one_host);
+  plant.spec.trigger.min_gap_us = 5 * kSecond;
+  plant.start_model("bad", edge_of(1), Mood::failing);
+  plant.admit(plant.spec);
+  Spec bad = plant.spec;
+  bad.stages[0].program = "bad";
+  const ChangeId change = plant.put(bad).changes.at(0);
+  plant.run(kSecond);
+  plant.run_parts(14 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::aborted);
+  EXPECT_THAT(plant.causes(), ::testing::Each(Cause::failed));
+  plant.expect_results_for(kSecond);
+}
+
+TEST_P(TriggeredLine, DrainsAndChangesLoseNoPart) {
+  PartLine plant(GetParam());
+  plant.spec.trigger.min_gap_us = plant.spec.period_us;
+  plant.admit(plant.spec);
+  for (int round = 0; round < 4; ++round) {
+    SCOPED_TRACE(round);
+    const NodeIndex node = plant.stages_node();
+    const bool may_leave = GetParam() != Wiring::one_host || node == edge_of(1);
+    plant.world.after(300 * kMillisecond + round * 7'000, [&, round] {
+      plant.spec.stages[0].out_bytes += round % 2;
+      const ledger::Command command = round % 2 == 0 && may_leave
+                                          ? ledger::Command{ledger::SetMode{{node_part(node)}, Mode::draining}}
+                                          : ledger::Command{ledger::Decide{{plant.step(plant.spec)}}};
+      plant.controllers.call(*plant.controllers.group.leader(), controller::Write{command}, [](const auto&) {});
+    });
+    plant.expect_results_for(3 * kSecond);
+    plant.set_mode(node, Mode::open);
+  }
+}
+
+void suffer_faults(Wiring wiring, std::uint64_t seed) {
+  SCOPED_TRACE(seed);
+  PartLine plant(wiring, seed);
+  World& world = plant.world;
+  plant.spec.readmit = true;
+  plant.spec.trigger = {world.any_of(std::array<Micros, 3>{20'000, 50'000, 300'000}), world.percent(50) ? 1 : 4};
+  plant.spec.deadline_us = 250'000;
+  plant.spec.bytes = static_cast<std::int32_t>(world.spread(100, 10'000));
+  if (world.percent(30)) plant.spec.protection = Protection::edge;
+  plant.tag_bytes = world.percent(50) ? 4 : 64;
+  plant.admit(plant.spec);
+  plant.expect_results_for(kSecond);
+  // An agent that dies takes its camera's waiting parts along, and what it knew of its sink.
+  bool has_lost_an_end = false;
+  for (int fault = 0; fault < 2; ++fault) {
+    const NodeIndex node = world.percent(60) ? plant.stages_node() : edge_of(world.below(3));
+    const Kind kind = world.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_link, Kind::cut_management});
+    const auto hosts = [&](NodeIndex device) { return std::ranges::count(possible_hosts(*plant.plant, device), node); };
+    has_lost_an_end |= hosts(camera_of(0)) + hosts(plc_of(2)) > 0 &&
+                       (kind == Kind::kill || (wiring == Wiring::two_hosts && kind != Kind::cut_management));
+    world.after(world.between(0, 100'000),
+                [&] { plant.breakdowns.inflict(kind, node, plant.plant->ports(node).front().link); });
+    plant.run_parts(world.spread(100'000, 3 * kSecond));
+    plant.breakdowns.heal();
+    plant.run_parts(8 * kSecond);
+    plant.expect_results_for(kSecond);
+  }
+  if (!has_lost_an_end) {
+    EXPECT_EQ(plant.untold(), 0);
+  }
+}
+
+TEST(TriggeredCamera, AHostThatGetsTheSinkBackRepeatsNothingThatTheOtherHasTold) {
+  for (const std::uint64_t seed : {151, 333, 427}) suffer_faults(Wiring::two_hosts, seed);
+}
+
+TEST(TriggeredCamera, AChainThatIsAdmittedAgainTellsOfThePartsThatWereLostBeforeItWasRevoked) {
+  for (const std::uint64_t seed : {1046, 2114, 2138, 2170}) suffer_faults(Wiring::one_host, seed);
+}
+
+// HOLLOWMERE_PART_SEEDS="FIRST COUNT" runs others.
+TEST_P(TriggeredLine, UnderRandomFaultsEachPartHasOneWordInOrder) {
+  std::uint64_t first = 1;
+  std::uint64_t count = 12;
+  if (const char* given = std::getenv("HOLLOWMERE_PART_SEEDS")) std::istringstream(given) >> first >> count;
+  for (std::uint64_t seed = first; seed < first + count; ++seed) suffer_faults(GetParam(), seed);
+}
+
+}  // namespace
+}  // namespace hollowmere::simulation
