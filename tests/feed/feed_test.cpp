@@ -29,6 +29,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   }
 
   void propose(ledger::Command command, Done done) override {
+    if (held_up) return held_up->push_back(std::move(done));
     ledger.apply(command);
     for (const ledger::StatusChange& change : ledger.take_changes()) feed.on_change(change);
     if (done) done({});
@@ -76,6 +77,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   delivery::Store counts;
   std::vector<NodeIndex> heard;
   bool is_doubted = false;
+  std::optional<std::vector<Done>> held_up;  // in a log that commits nothing
   std::optional<PlantTime> rival_word;
   std::vector<std::string> second_agents;
   Feed feed{*this,
@@ -452,6 +454,18 @@ TEST_F(Feeds, ASourceWhoseClockIsAheadCannotPutAStartIntoTheFuture) {
   admit("a", kEdgeA);
   say(Started{"a", ledger.find("a")->grants.at(0).id, micros(1h)});
   EXPECT_EQ(ledger.find("a")->grants.at(0).start_us, micros(1s + 10ms));
+}
+
+TEST_F(Feeds, N2441ASlowLogGetsARepeatedReportOnlyOnceUnlessItIsLost) {
+  say(Subscribe{1});
+  admit("a", kEdgeA);
+  held_up.emplace();
+  const GrantId grant = ledger.find("a")->grants.at(0).id;
+  for (int repeat = 0; repeat < 10; ++repeat) say(Started{"a", grant, micros(1s + repeat * 10ms)});
+  ASSERT_EQ(held_up->size(), 1);
+  std::exchange(held_up, std::nullopt)->front()({ledger::CommitResult::lost});
+  say(Started{"a", grant, micros(1s)});
+  EXPECT_EQ(ledger.find("a")->state, State::running);
 }
 
 TEST_F(Feeds, AMoveDoesNotTakeOverOnAPathThatMayHaveFailed) {

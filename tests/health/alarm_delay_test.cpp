@@ -23,12 +23,13 @@ class AlarmDelays : public ::testing::Test {
   Duration least_age() {
     now += 1s;
     ledger::SetHealth set{{{link_part(0), Condition::suspect, micros(now)}}};
-    return delay.hold_back(set, health, now).value_or(now) - now;
+    return delay.hold_back(set, health, now, passed_at).value_or(now) - now;
   }
 
   AlarmDelay delay{AlarmDelay::Memory()};
   SharedVector<Health> health;
   PlantTime now{1h};
+  PlantTime passed_at;
 };
 
 TEST_F(AlarmDelays, EachFalseAlarmAddsAStepWithinABoundAndTimeTakesThemAway) {
@@ -52,7 +53,7 @@ TEST_F(AlarmDelays, AfterTheControllersWereAwayOnlyDownCountsForAWhileAndTheyLea
   delay.expect_stalls(now);
   EXPECT_EQ(least_age(), timers::kFailAfter);
   ledger::SetHealth set{{{link_part(0), Condition::down, micros(now - timers::kDownAfter)}}};
-  delay.hold_back(set, health, now);
+  delay.hold_back(set, health, now, passed_at);
   EXPECT_EQ(set.verdicts.size(), 1);
   false_alarm(50ms);
   now += timers::kUnsettledFor;
@@ -66,11 +67,11 @@ TEST_F(AlarmDelays, OnlyNewSuspicionsWaitAndAllPassWithTheOldest) {
                                {link_part(1), Condition::suspect, micros(now - 44ms)},
                                {node_part(1), Condition::failed, micros(now - 900ms)}}};
   ledger::SetHealth set = all;
-  EXPECT_EQ(delay.hold_back(set, health, now), now + 4ms);
+  EXPECT_EQ(delay.hold_back(set, health, now, passed_at), now + 4ms);
   ASSERT_EQ(set.verdicts.size(), 1);
   EXPECT_EQ(set.verdicts.front().condition, Condition::failed);
   set = all;
-  EXPECT_FALSE(delay.hold_back(set, health, now + 4ms));
+  EXPECT_FALSE(delay.hold_back(set, health, now + 4ms, passed_at));
   EXPECT_EQ(set.verdicts.size(), 4);
 }
 

@@ -1,11 +1,10 @@
-#include "health/judge.h"
-
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <boost/json/value.hpp>
 #include <map>
 #include <set>
 
+#include "health/oracle.h"
 #include "health/verdict_log.h"
 #include "model/timers.h"
 #include "protocol/relay_proof.h"
@@ -51,7 +50,7 @@ class Verdicts : public ::testing::Test {
       for (NodeIndex home = 0; home < plant.nodes().size(); ++home) {
         if (plant.home(home) == home && !dead.contains(home) && !out_of_touch.contains(home)) beat(home);
       }
-      for (const auto& [part, condition, since_us] : judge(plant, evidence, health, now).verdicts)
+      for (const auto& [part, condition, since_us] : judge_every_part(plant, evidence, health, now).verdicts)
         health.edit(part) = {.condition = condition, .since_us = since_us};
     }
   }
@@ -59,6 +58,7 @@ class Verdicts : public ::testing::Test {
   void beat(NodeIndex home, Duration journey = {}) {
     protocol::LinkReports links{home == sw(home / 3) ? std::vector<NodeIndex>{home, home + 2} : std::vector{home}};
     links.is_behind = behind.contains(home);
+    links.surprise_us = surprised.erase(home) * 20 * kMillisecond;
     for (const Plant::Port& port : plant.ports(home)) {
       std::optional<PlantTime> since;
       if (cut.contains(port.link)) since = cut.at(port.link);
@@ -93,10 +93,26 @@ class Verdicts : public ::testing::Test {
   std::map<LinkIndex, PlantTime> cut;
   std::set<NodeIndex> out_of_touch;
   std::set<NodeIndex> behind;
+  std::set<NodeIndex> surprised;  // for one heartbeat
   std::map<NodeIndex, std::uint64_t> restarts;
   std::map<NodeIndex, std::optional<std::uint32_t>> controllers;  // that the agents subscribe to
   std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
 };
+
+TEST_F(Verdicts, N2305AfterOneHostHasStalledByChanceAllMayForAFewSeconds) {
+  const auto time_to_suspect = [&] {
+    const PlantTime began = dead[edge(0)] = now;
+    while (all_is_well() && now - began < 1s) pass(10ms);
+    const Duration took = now - began;
+    dead.clear();
+    pass(1s);
+    return took;
+  };
+  surprised = {edge(3)};
+  EXPECT_EQ(time_to_suspect(), 100ms);
+  pass(timers::kStallsFade - 1s);
+  EXPECT_EQ(time_to_suspect(), 50ms);
+}
 
 TEST_F(Verdicts, ASilenceIsSuspectThenDownThenFailedByItsAgeAlone) {
   const PlantTime began = dead[edge(0)] = now;
@@ -408,7 +424,7 @@ TEST_F(Verdicts, AnAlarmThatCameAndWentDuringAPauseDisplacesNothing) {
   cut.clear();
   now += 300ms;
   evidence.call_roll(now);
-  EXPECT_TRUE(judge(plant, evidence, health, now).verdicts.empty());
+  EXPECT_TRUE(judge_every_part(plant, evidence, health, now).verdicts.empty());
 }
 
 TEST_F(Verdicts, AHeartbeatThatRepeatsTheLastIsNewsOnlyWhenItsSilenceComesOfAge) {
@@ -566,7 +582,7 @@ TEST_F(Verdicts, AVerdictIsLoggedWithItsWitnesses) {
   pass(900ms);
   SharedVector<Health> unspoilt;
   unspoilt.grow(plant.part_bound());
-  const auto verdicts = judge(plant, evidence, unspoilt, now).verdicts;
+  const auto verdicts = judge_every_part(plant, evidence, unspoilt, now).verdicts;
   ASSERT_EQ(verdicts.size(), 2);
   const boost::json::object line = describe(record_of(verdicts.front(), plant, evidence, now));
   EXPECT_EQ(line.at("condition"), "failed");
@@ -598,7 +614,7 @@ TEST_F(Verdicts, HeartbeatsThatAllComeLateDoNotPutOffAVerdictForGood) {
     for (NodeIndex home = 0; home < plant.nodes().size(); ++home) {
       if (plant.home(home) == home && !dead.contains(home)) beat(home, 250ms);
     }
-    for (const auto& [part, condition, since_us] : judge(plant, evidence, health, now + 250ms).verdicts)
+    for (const auto& [part, condition, since_us] : judge_every_part(plant, evidence, health, now + 250ms).verdicts)
       health.edit(part) = {.condition = condition, .since_us = since_us};
   }
   EXPECT_EQ(node(edge(0)), Condition::failed);

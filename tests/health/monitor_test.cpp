@@ -105,7 +105,10 @@ TEST_F(Offers, N2262AFollowerKnowsTheWaysInUseSoThatItCanLeadAtOnce) {
   tables = ledger::genesis(random_passive_plant(1), 1);
   monitors[1].on_new_plant(tables);
   pass(200ms);
-  EXPECT_TRUE(monitors[1].knows_way(probes_of(*tables.plant).all().front()));
+  Judge judge;
+  const auto view = [&] { return ledger::View(ledger::View(), &tables); };
+  EXPECT_TRUE(judge.take(monitors[1].take_changes(at(1), view).value()).is_empty());
+  EXPECT_NE(judge.ways()->find(probes_of(*tables.plant).all().front()), nullptr);
 }
 
 TEST_F(Offers, NorDoesOneThatIsCutOffFromTheLeaderInEitherDirection) {

@@ -1,10 +1,15 @@
 #pragma once
 
-// Plays the agents of a plant with passive switches, and a leader who judges their reports.
+// Plays the agents of a plant with passive switches, and a leader who judges their reports. Each ruling of the judge
+// must be the oracle's, which must have none while the judge rests.
 
+#include <gtest/gtest.h>
+#include <xxhash.h>
 #include <map>
 
+#include "base/codec.h"
 #include "health/judge.h"
+#include "health/oracle.h"
 #include "health/passive_plants.h"
 #include "model/timers.h"
 
@@ -15,6 +20,7 @@ class PassiveRig {
   // `used` has the ways of running chains. The seed gives each agent the phase of its ticks and heartbeats.
   explicit PassiveRig(PlantPtr given, const std::vector<Way>& used = {}, std::uint32_t seed = 0)
       : plant(std::move(given)), in_use_(plant), agents_(plant->nodes().size()) {
+    tables.plant = plant;
     health.grow(plant->part_bound());
     std::mt19937 draw(seed);
     for (NodeIndex node = 0; node < agents_.size(); ++node) {
@@ -49,10 +55,13 @@ class PassiveRig {
   void rule() {
     const WayWords words(in_use_, evidence, now, timers::kLeastPatience);
     const PassiveEvidence passive{words, bad_ways};
-    const ledger::SetHealth set = judge(*plant, evidence, health, now, &passive);
+    judge_every_part(*plant, evidence, health, now, &passive);
+    const ledger::SetHealth set = judge_everything(tables, evidence, &in_use_, now);
+    EXPECT_EQ(encode(ask_judge()), encode(set)) << micros(now) / kMillisecond << story;
     readings = words.readings();
     next_ruling_ = std::min(now + timers::kHeartbeatEvery / 2, words.next_ripe().value_or(plant_time(kNever)));
     for (const auto& [part, condition, since_us] : set.verdicts) {
+      changes_.parts.push_back(part);
       health.edit(part) = {.condition = condition, .since_us = since_us};
       if (!broken.empty() || !story.empty())
         story += fmt::format("\n{}: {} is {} since {}", micros(now) / kMillisecond, plant->part_id(part),
@@ -60,12 +69,23 @@ class PassiveRig {
       if (condition >= Condition::doubted) ever_closed.insert(part);
       if (is_silent(condition)) ever_silent.insert(part);
     }
+    AttachedPrograms known = *tables.programs;
+    for (const AttachedProgram& verdict : set.programs) known.set(verdict);
+    for (const Suspect& verdict : set.suspects) known.set_suspect(verdict);
+    tables.programs = std::make_shared<const AttachedPrograms>(std::move(known));
     for (const ledger::BadWay& verdict : set.ways) {
       std::erase_if(bad_ways, [&](const ledger::BadWay& old) { return old.way == verdict.way; });
       if (verdict.condition != Condition::healthy) bad_ways.push_back(verdict);
       ever_bad.insert(verdict.way);
     }
     std::ranges::sort(bad_ways, {}, &ledger::BadWay::way);
+  }
+
+  void restart_leader() {
+    for (Evidence* one : {&evidence, &leaders_}) {
+      one->forget();
+      one->call_roll(now);
+    }
   }
 
   [[nodiscard]] Condition node(NodeIndex index) const { return health[node_part(index)].condition; }
@@ -89,9 +109,12 @@ class PassiveRig {
 
   PlantPtr plant;
   PlantTime now = plant_time(kSecond);
-  Evidence evidence;
-  SharedVector<Health> health;
-  std::vector<ledger::BadWay> bad_ways;
+  Evidence evidence;  // the oracle's, which reads each heartbeat in full
+  ledger::Tables tables;
+  SharedVector<Health>& health = tables.health;
+  std::vector<ledger::BadWay>& bad_ways = tables.bad_ways;
+  std::map<NodeIndex, std::vector<AttachedProgram>> programs;  // that the agents report
+  std::size_t rulings = 0;                                     // of the judge
   std::set<PartIndex> ever_closed;
   std::set<PartIndex> ever_silent;
   std::set<Way> ever_bad;
@@ -129,8 +152,31 @@ class PassiveRig {
       grant.hops.push_back(
           {.resource = link, .runs = {{0, 1, 1}}, .pacing = grant.hops.empty() ? Pacing::first : Pacing::onward});
     Chain chain;
+    chain.spec = std::make_shared<const Spec>();
     chain.grants.push_back({.grant = std::make_shared<const Grant>(grant), .phase = Phase::active});
     in_use_.follow(nullptr, &chain);
+    tables.chains.push_back(std::make_shared<const Chain>(std::move(chain)));
+  }
+
+  ledger::SetHealth ask_judge() {
+    leaders_.drop_overdue(now);
+    if (now < rests_until_ && !leaders_.has_changes()) return {};
+    changes_.evidence = leaders_.take_changes(true);
+    changes_.view = ledger::View(ledger::View(), &tables);
+    changes_.question = {now, AlarmDelay({}), timers::kHoldFor};
+    const Ruling ruling = judge_.take(std::exchange(changes_, {}));
+    rests_until_ = ruling.stands_for == Judge::kRestFor ? now + Judge::kRestFor : now;
+    ++rulings;
+    return ruling.set;
+  }
+
+  void hear(NodeIndex node, const protocol::LinkReports& links) {
+    protocol::Heartbeat heartbeat{micros(now), micros(now), links};
+    if (evidence.hear(*plant, node + 1, heartbeat, now)) next_ruling_ = now;
+    const std::string word = encode(links);
+    heartbeat.digest = XXH3_64bits(word.data(), word.size());
+    if (!leaders_.hear(Repeat{node, heartbeat.digest, micros(now), micros(now)}, false, now))
+      leaders_.hear(*plant, node + 1, heartbeat, now);
   }
 
   void send_keep_alive(const Way& way, const Session& session) {
@@ -179,14 +225,18 @@ class PassiveRig {
                                  .since_us = is_silent ? micros(stretch.received) : 0,
                                  .way = way});
     }
-    if (beats && !out_of_touch.contains(node) &&
-        evidence.hear(*plant, node + 1, {.plant_us = micros(now), .links = links}, now))
-      next_ruling_ = now;
+    if (!beats || out_of_touch.contains(node)) return;
+    links.programs = programs[node];
+    hear(node, links);
   }
 
   WaysInUse in_use_;
   std::vector<Agent> agents_;  // by node
   PlantTime next_ruling_;
+  Evidence leaders_;
+  Changes changes_{.has_new_plant = true};
+  Judge judge_;
+  PlantTime rests_until_;
 };
 
 }  // namespace hollowmere::health

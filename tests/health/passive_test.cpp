@@ -328,8 +328,7 @@ TEST_F(PassiveRing, ALeaderThatHasJustStartedKeepsTheVerdictsAndAddsNone) {
   PassiveRig& rig = start();
   rig.broken = {link_part(0), node_part(server(3))};
   rig.pass(3s);
-  rig.evidence = {};
-  rig.evidence.call_roll(rig.now);
+  rig.restart_leader();
   for (int look = 0; look < 200; ++look) {
     rig.pass(10ms);
     ASSERT_EQ(rig.worse_than(Condition::unwatched), rig.broken) << rig.story;

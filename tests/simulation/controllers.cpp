@@ -221,6 +221,12 @@ void Controllers::turn(Member member) {
       shells_[peer].core->on_peer(member, controller::read_envelope(*bytes).value(), group[peer].process.now());
     });
   }
+  if (outbox.judge) {
+    host.process.give_after(host.process.noise_for("judge").spread(20, kMillisecond),
+                            [this, member, &host, ruling = outbox.judge()] {
+                              shells_[member].core->on_ruling(ruling, host.process.now());
+                            });
+  }
   for (std::uint32_t planner = 0; planner < outbox.tasks.size(); ++planner) {
     if (!outbox.tasks[planner].empty()) plan(member, planner, std::move(outbox.tasks[planner]));
   }

@@ -17,7 +17,7 @@ struct Settings {
   replica::Member self = 0;
   std::uint32_t members = 3;
   std::uint64_t boot = 0;     // random for each start of the process
-  std::uint32_t workers = 0;  // as for job_pool::Pool
+  std::uint32_t workers = 0;  // as for job_pool::Pool; with none, it also judges by itself
   std::size_t max_waiting = 20'000;
   std::size_t remembered = ledger::kRemembered;  // the same on every member
   std::size_t snapshot_bytes = 48 << 20;         // of log between snapshots
@@ -49,6 +49,7 @@ class Controller {
   // The same for what a feed::Intake has collected. Only there are heartbeats answered.
   void on_agent(const feed::Arrival& arrival, Micros now);
   void on_planned(job_pool::Finished finished, Micros now);
+  void on_ruling(health::Ruling ruling, Micros now);
   // Once for each epoch whose snapshot it has been given.
   void on_former_access(std::uint64_t epoch, FormerAccess former);
   // The notes from the poll at that time are on the disk. Reads of the delivery counts wait for this.

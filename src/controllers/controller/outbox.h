@@ -10,7 +10,7 @@
 #include "controller/gossip.h"
 #include "controller/request.h"
 #include "feed/outlet.h"
-#include "health/verdict_log.h"
+#include "health/judge.h"
 #include "job_pool/worker.h"
 
 namespace hollowmere::controller {
@@ -40,6 +40,8 @@ struct Outbox {
 
   // If it is set, it must be run once, after those of the earlier outboxes. Any thread may do that.
   Decide decide;
+  // If it is set, any thread must run it once, and the controller must then get its result.
+  std::function<health::Ruling()> judge;
   bool hurry = false;                              // for Replica::hurry: chains are out
   std::vector<ToPeer> to_peers;                    // may be lost, repeated or reordered
   feed::Orders to_agents;                          // for every feed::Outlet, in order

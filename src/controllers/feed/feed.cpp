@@ -28,6 +28,11 @@ constexpr Duration kAskAgainAfter = std::chrono::milliseconds(100);
 // Reports on chains wait while the controller does not serve. Agents repeat them, so further ones are dropped.
 constexpr std::size_t kMostWaitingReports = 250'000;
 
+std::uint64_t digest_of(const auto& message, std::uint64_t seed = 0) {
+  const std::string bytes = encode(message);
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
 std::vector<NodeIndex> nodes_named(const Plant& plant, const protocol::Hello& hello) {
   std::vector<NodeIndex> named;
   for (const std::string& name : hello.nodes) {
@@ -134,6 +139,11 @@ std::vector<NodeIndex> Feed::nodes_below(std::uint32_t version, const ledger::Ta
 void Feed::on_arrival(const Arrival& arrival) {
   if (!arrival.frame) return on_hang_up(arrival.session);
   if (!arrival.beat) return on_frame(arrival.session, *arrival.frame, arrival.key);
+  if (const auto known = repeats_.find(arrival.session); known != repeats_.end() && !arrival.heartbeat) {
+    const auto [node, digest] = known->second;
+    const protocol::Beat& beat = *arrival.beat;
+    if (beat.plant_us && listeners_.repeat({node, digest, beat.local_us, *beat.plant_us})) return;
+  }
   const auto found = sessions_.find(arrival.session);
   if (found == sessions_.end()) return close(arrival.session);
   if (arrival.heartbeat) take_word(found->second, std::move(*arrival.heartbeat));
@@ -153,6 +163,7 @@ void Feed::on_hang_up(SessionId id) {
 void Feed::take_word(Session& session, protocol::Heartbeat heartbeat) {
   session.word = std::move(heartbeat);
   session.own_word.reset();
+  repeats_.erase(session.id);
 }
 
 void Feed::hear(Session& session, const protocol::Beat& beat) {
@@ -168,11 +179,12 @@ void Feed::hear(Session& session, const protocol::Beat& beat) {
     keep_own_word(word, session.hosted);
     protocol::Beat().apply_to(word);
     word.digest = 0;
-    const std::string bytes = encode(word);
-    word.digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), session.hello.boot);
+    word.digest = digest_of(word, session.hello.boot);
   }
   beat.apply_to(*session.own_word);
   listeners_.heartbeat(session.hello.boot, *session.own_word);
+  if (const std::vector<NodeIndex>& nodes = session.own_word->links.nodes; !nodes.empty())
+    repeats_[session.id] = {nodes.front(), session.own_word->digest};
 }
 
 void Feed::keep(Session& session, protocol::Timings timings) const {
@@ -367,6 +379,11 @@ void Feed::count_returning_agents(const ledger::Tables& tables, HostTime now) {
   returning_.count(tables, connected, now);
 }
 
+void Feed::propose_once(std::uint64_t subject, ledger::Command command) {
+  if (!proposed_.insert(subject).second) return;
+  log_.propose(std::move(command), [this, subject](const ledger::CommitResult&) { proposed_.erase(subject); });
+}
+
 void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime now) {
   protocol::Started& started = start.started;
   const ChainPtr chain = ledger.find(started.chain);
@@ -385,7 +402,7 @@ void Feed::propose_start(const ledger::Ledger& ledger, Start start, PlantTime no
   const Micros latest_us = std::max(micros(now), holding->from_us) + cycles.length_us();
   if (first_us - latest_us > micros(timers::kOverdueAfter))
     first_us = cycles.first_release(cycles.phase_of(first_us), latest_us);
-  log_.propose({command()}, {});
+  propose_once(started.grant, {command()});
 }
 
 bool Feed::is_common(const Grant& grant, Start& start, PlantTime now) {
@@ -418,7 +435,7 @@ void Feed::propose(const ledger::Ledger& ledger, const Session& session, protoco
   if (!chain || !is_instant(report.switched_us)) return;
   ledger::Confirm confirm{std::move(report.chain), report.order, {}, report.switched_us, report.unbroken_until_us};
   std::ranges::set_intersection(chain->unconfirmed, session.hosted, std::back_inserter(confirm.sources));
-  if (ledger::is_news(ledger.tables(), *chain, confirm)) log_.propose({std::move(confirm)}, {});
+  if (ledger::is_news(ledger.tables(), *chain, confirm)) propose_once(digest_of(confirm), {confirm});
 }
 
 void Feed::propose(const ledger::Ledger& ledger, const Session& session, protocol::Checked report) {
@@ -434,7 +451,7 @@ void Feed::propose(const ledger::Ledger& ledger, const Session& session, protoco
       report.finding == Finding::idle || (report.finding == Finding::failed && report.check.kind == Check::arrival);
   if (rests_on_path && listeners_.doubts && listeners_.doubts(*holding->grant)) return;
   ledger::Checked checked{std::move(report.chain), report.grant, report.check, report.finding, std::move(report.cause)};
-  if (ledger::is_news(ledger.tables(), *chain, checked)) log_.propose({std::move(checked)}, {});
+  if (ledger::is_news(ledger.tables(), *chain, checked)) propose_once(digest_of(checked), {checked});
 }
 
 void Feed::ask_for_confirmations(const ledger::Ledger& ledger, PlantTime unchanged_since) {
@@ -552,6 +569,7 @@ void Feed::follow_plant(const ledger::Tables& tables, bool renews_tables, const 
       stop_feeding(session);
       session.hosted = std::move(hosted);
       session.own_word.reset();
+      repeats_.erase(id);
     }
     if (session.fed) {
       renew_slice(session);
@@ -609,6 +627,7 @@ void Feed::close(SessionId id) {
   if (const auto found = sessions_.find(id); found != sessions_.end()) {
     stop_feeding(found->second);
     testimonies_.forget(id);
+    repeats_.erase(id);
     sessions_.erase(found);
   }
   orders_.emplace_back(order::Close{id});

@@ -14,6 +14,7 @@
 #include "feed/returning_agents.h"
 #include "feed/testimony_relay.h"
 #include "feed/vacating.h"
+#include "health/evidence.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
 #include "protocol/management.h"
@@ -39,6 +40,8 @@ class Feed {
     std::function<void(const protocol::Relayed&)> relayed = [](const auto&) {};
     // When a neighbour last heard the node's agent (health/last_heard.h).
     std::function<PlantTime(NodeIndex)> last_heard = [](NodeIndex) { return plant_time(-kNever); };
+    // A Beat that repeats what `heartbeat` has last been given. If this returns false, that gets it all again.
+    std::function<bool(const health::Repeat&)> repeat = [](const auto&) { return false; };
   };
   Feed(ledger::CommandLog& log, const delivery::Store& counts, Listeners listeners)
       : log_(log), counts_(counts), listeners_(std::move(listeners)) {}
@@ -48,7 +51,10 @@ class Feed {
   // The same for what an Intake has collected. Only there are heartbeats answered.
   void on_arrival(const Arrival& arrival);
 
-  void set_cluster(std::uint64_t cluster) { cluster_ = cluster; }
+  void set_cluster(std::uint64_t cluster) {
+    cluster_ = cluster;
+    repeats_.clear();
+  }
   void on_change(ledger::StatusChange change);
   void on_registered(const std::vector<NodeIndex>& nodes);
   void on_revoked(const ledger::Tables& tables, ledger::ShortKey key);
@@ -114,7 +120,7 @@ class Feed {
   void greet(SessionId id, protocol::Hello hello, ledger::ShortKey key);
   void reject_if_old(const Session& session);
   void on_hang_up(SessionId id);
-  static void take_word(Session& session, protocol::Heartbeat heartbeat);
+  void take_word(Session& session, protocol::Heartbeat heartbeat);
   void hear(Session& session, const protocol::Beat& beat);
   void keep(Session& session, protocol::Timings timings) const;
   void answer(const Session& session, protocol::HostCheck check);
@@ -130,6 +136,9 @@ class Feed {
   [[nodiscard]] bool is_foreign(const Session& session) const;
   // Another process has counted its sinks' cycles, which it has itself taken for lost.
   [[nodiscard]] bool was_replaced(const Session& session, const ledger::Tables& tables) const;
+  // Agents repeat their reports until the ledger has them, so a slow log would get each many times. `subject` is the
+  // same for all repeats.
+  void propose_once(std::uint64_t subject, ledger::Command command);
   void propose_start(const ledger::Ledger& ledger, Start start, PlantTime now);
   void propose(const ledger::Ledger& ledger, const Session& session, protocol::Confirmed report);
   void propose(const ledger::Ledger& ledger, const Session& session, protocol::Checked report);
@@ -164,11 +173,14 @@ class Feed {
   std::uint64_t epoch_ = 0;            // with these two, `plant_` is at least that ledger's
   Revision revision_ = 0;
   std::map<SessionId, Session> sessions_;
+  // The first node and the digest of each session's `own_word`, once that has been passed on. They are quick to reach.
+  absl::flat_hash_map<SessionId, std::pair<NodeIndex, std::uint64_t>> repeats_;
   std::vector<Session*> owners_;  // by node
   std::vector<bool> may_count_;   // by node: it is a device, or a host of one, so a sink may count its cycles there
   std::map<NodeIndex, PlantTime> last_words_;  // when a node's agent had last spoken, as it hung up here
   std::size_t subscribers_ = 0;
   std::vector<Start> starts_;
+  absl::flat_hash_set<std::uint64_t> proposed_;  // the subjects of the reports that are on their way through the log
   std::map<GrantId, PartialStart> partial_starts_;
   std::vector<std::pair<SessionId, std::variant<protocol::Confirmed, protocol::Checked>>> reports_;
   std::vector<std::pair<SessionId, std::uint64_t>> admitting_;  // with the number of the subscription

@@ -32,7 +32,7 @@ void AlarmDelay::learn(Duration silence, PlantTime now) {
 
 // A failure's reports gather meanwhile, and all pass with the first. So its repair starts little later than it would.
 std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const SharedVector<Health>& present,
-                                               PlantTime now) {
+                                               PlantTime now, PlantTime& passed_at) const {
   const auto is_new_suspicion = [&](const auto& verdict) {
     return verdict.condition == Condition::suspect && !is_silent(present[verdict.part].condition);
   };
@@ -45,8 +45,8 @@ std::optional<PlantTime> AlarmDelay::hold_back(ledger::SetHealth& set, const Sha
     due = std::min(own, due.value_or(own));
   }
   if (!due || extra == Duration::zero()) return std::nullopt;
-  if (*due <= now) ruled_at_ = now;
-  if (std::chrono::abs(now - ruled_at_) < timers::kMostAlarmDelay) return std::nullopt;
+  if (*due <= now) passed_at = now;
+  if (std::chrono::abs(now - passed_at) < timers::kMostAlarmDelay) return std::nullopt;
   std::erase_if(set.verdicts, is_new_suspicion);
   return due;
 }

@@ -31,8 +31,10 @@ class AlarmDelay {
   void learn(Duration silence, PlantTime now);
   // How old a silence must be at present.
   [[nodiscard]] Duration at(PlantTime now) const;
-  // Takes new suspicions out of the set unless one is old enough, and then returns when one will be.
-  std::optional<PlantTime> hold_back(ledger::SetHealth& set, const SharedVector<Health>& present, PlantTime now);
+  // Takes new suspicions out of the set unless one is old enough, and then returns when one will be. The caller
+  // keeps `passed_at`, which is when a suspicion last passed.
+  std::optional<PlantTime> hold_back(ledger::SetHealth& set, const SharedVector<Health>& present, PlantTime now,
+                                     PlantTime& passed_at) const;
 
  private:
   [[nodiscard]] bool is_unsettled(PlantTime now) const;
@@ -41,7 +43,6 @@ class AlarmDelay {
 
   Memory memory_;
   PlantTime unsettled_at_ = plant_time(-kNever);
-  PlantTime ruled_at_ = plant_time(-kNever);  // when a suspicion last passed
 };
 
 }  // namespace hollowmere::health

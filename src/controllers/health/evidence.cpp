@@ -35,8 +35,8 @@ AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const std::vec
 bool say_the_same(const Testimony& a, const Testimony& b) {
   const auto gist_in = [](const Testimony& testimony) {
     return [&testimony](const LinkReport& report) {
-      return std::tuple(report.link, report.way, report.state,
-                        condition_after(testimony.sent() - plant_time(report.since_us)));
+      const Duration age = testimony.sent() - plant_time(report.since_us);
+      return std::tuple(report.link, report.way, report.state, age < timers::kHeartbeatEvery, condition_after(age));
     };
   };
   const auto count_in = [](const Testimony& testimony) {
@@ -91,10 +91,112 @@ void Evidence::forget() {
   RelayKeys keys = std::move(relay_keys_);
   *this = {};
   relay_keys_ = std::move(keys);
+  changes_.has_forgotten = true;
+}
+
+void Evidence::call_roll(PlantTime now) {
+  dates_.back_at = dates_.called_at = dates_.last_answer = now;
+  changes_.has_called_roll = true;
+}
+
+Evidence::Changes Evidence::take_changes(bool with_times) {
+  Changes changes = std::exchange(changes_, {});
+  changes.nodes.reserve(changed_.size());
+  for (const NodeIndex node : std::exchange(changed_, {})) changes.nodes.emplace_back(of(node), places_[node]);
+  if (with_times) changes.steady_sent_us = steady_sent_us_;
+  changes.dates = dates_;
+  return changes;
+}
+
+std::vector<NodeIndex> Evidence::follow(Changes changes) {
+  if (changes.has_forgotten) *this = {};
+  dates_ = changes.dates;
+  if (!changes.steady_sent_us.empty()) steady_sent_us_ = std::move(changes.steady_sent_us);
+  std::vector<NodeIndex> nodes;
+  for (auto& [testimony, place] : changes.nodes) {
+    const NodeIndex node = nodes.emplace_back(testimony.node);
+    grow(std::max(node, place == kUnsteady ? node : place) + 1);
+    nodes_[node] = std::move(testimony);
+    places_[node] = place;
+    list_reporter(node);
+  }
+  return nodes;
+}
+
+void Evidence::grow(std::size_t nodes) {
+  while (nodes_.size() < nodes) nodes_.push_back({.node = static_cast<std::uint32_t>(nodes_.size())});
+  places_.resize(nodes_.size(), kUnsteady);
+  steady_.resize(nodes_.size());
+  steady_nodes_.resize(nodes_.size());
+  steady_sent_us_.resize(std::max(steady_sent_us_.size(), nodes_.size()), kNever);
+}
+
+Testimony& Evidence::latest(NodeIndex node) {
+  Testimony& last = nodes_[node];
+  if (const NodeIndex place = places_[node]; place != kUnsteady) {
+    last.sent_us = steady_sent_us_[place];
+    last.local_us = steady_[place].local_us;
+    last.read_at = steady_[place].read_at;
+  }
+  return last;
+}
+
+void Evidence::unsettle(NodeIndex node) {
+  changed_.insert(node);
+  const NodeIndex place = places_[node];
+  if (place == kUnsteady) return;
+  for (const NodeIndex each : std::exchange(steady_nodes_[place], {})) {
+    latest(each);
+    places_[each] = kUnsteady;
+    changed_.insert(each);
+  }
+  steady_[place] = {};
+  steady_sent_us_[place] = kNever;
+}
+
+void Evidence::settle(const std::vector<NodeIndex>& nodes) {
+  const NodeIndex place = nodes.front();
+  const Testimony& first = nodes_[place];
+  const bool has_called = std::ranges::all_of(nodes, [&](NodeIndex node) { return nodes_[node].has_called; });
+  steady_[place] = {first.source, first.local_us, first.read_at, has_called};
+  steady_sent_us_[place] = first.sent_us;
+  steady_nodes_[place] = nodes;
+  oldest_steady_us_ = std::min(oldest_steady_us_, first.sent_us);
+  for (const NodeIndex node : nodes) places_[node] = place;
+}
+
+void Evidence::drop_overdue(PlantTime now) {
+  const Micros overdue_us = micros(now - timers::kOverdueAfter);
+  if (oldest_steady_us_ > overdue_us) return;
+  oldest_steady_us_ = kNever;
+  for (NodeIndex place = 0; place < steady_sent_us_.size(); ++place) {
+    if (steady_sent_us_[place] <= overdue_us) unsettle(place);
+    oldest_steady_us_ = std::min(oldest_steady_us_, steady_sent_us_[place]);
+  }
+}
+
+// A site has 150,000 of these a second.
+bool Evidence::hear(const Repeat& repeat, bool is_call, PlantTime now) {
+  if (repeat.node >= steady_.size() || !is_instant(repeat.plant_us)) return false;
+  Steady& agent = steady_[repeat.node];
+  Micros& last_us = steady_sent_us_[repeat.node];
+  const Micros sent_us = std::min(repeat.plant_us, micros(now));
+  if (!agent.source.holds_for(repeat.digest, repeat.plant_us, sent_us) || repeat.local_us <= agent.local_us ||
+      sent_us < last_us || now - plant_time(last_us) >= timers::kOverdueAfter || (is_call && !agent.has_called))
+    return false;
+  agent.local_us = repeat.local_us;
+  agent.read_at = now;
+  last_us = sent_us;
+  dates_.newest_word = std::max(dates_.newest_word, plant_time(sent_us));
+  return true;
+}
+
+void Evidence::list_reporter(NodeIndex node) {
+  nodes_[node].reports.empty() ? static_cast<void>(reporters_.erase(node)) : static_cast<void>(reporters_.insert(node));
 }
 
 std::optional<PlantTime> Evidence::absent_at(NodeIndex node) const {
-  const PlantTime read_until = newest_word_ - timers::kOverdueAfter;
+  const PlantTime read_until = dates_.newest_word - timers::kOverdueAfter;
   return is_informed() && of(node).sent() < read_until ? std::optional(read_until) : std::nullopt;
 }
 
@@ -102,8 +204,8 @@ std::optional<PlantTime> Evidence::absent_at(NodeIndex node) const {
 bool Evidence::are_most_absent(PlantTime now) {
   if (now < half_heard_until_) return false;
   std::vector<PlantTime> words;
-  for (const Testimony& each : nodes_) {
-    if (each.exists()) words.push_back(each.sent());
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (of(node).exists()) words.push_back(of(node).sent());
   }
   if (words.empty()) return false;
   const auto middle = words.begin() + std::ssize(words) / 2;
@@ -113,15 +215,23 @@ bool Evidence::are_most_absent(PlantTime now) {
 }
 
 bool Evidence::may_follow_a_return(NodeIndex node, PlantTime now) const {
-  return last_return_ && now - last_return_->at < timers::kLease && of(node).controller == last_return_->controller &&
-         std::chrono::abs(of(node).sent() - last_return_->last_word) <= timers::kHeartbeatEvery;
+  return now - dates_.returned_at < timers::kLease && of(node).controller == dates_.left_controller &&
+         std::chrono::abs(of(node).sent() - dates_.left_at) <= timers::kHeartbeatEvery;
+}
+
+// A calm host's first long stall looks just like its death. But hosts begin to stall together, so after a surprise on
+// one, all get a heartbeat's time for a few seconds. Those that go on stalling are behind by then.
+bool Evidence::may_be_stall(const Testimony& one, const Testimony& other, Duration silence) const {
+  if (one.is_behind || other.is_behind) return silence < timers::kDownAfter;
+  return silence < timers::kHeartbeatEvery && one.sent() - dates_.last_surprise < timers::kStallsFade;
 }
 
 void Evidence::note_return(const Testimony& last, PlantTime now) {
   // Words that all come late, but keep coming, are no return. The roll call would never end.
   const bool was_away = now - last.read_at >= timers::kOverdueAfter;
-  if (was_away && is_informed() && are_most_absent(now)) roll_called_ = last_answer_ = now;
-  if (last.sent() < roll_called_ && (!is_informed() || now - last_answer_ < timers::kLease)) last_answer_ = now;
+  if (was_away && is_informed() && are_most_absent(now)) dates_.called_at = dates_.last_answer = now;
+  if (last.sent() < dates_.called_at && (!is_informed() || now - dates_.last_answer < timers::kLease))
+    dates_.last_answer = now;
 }
 
 void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
@@ -131,19 +241,21 @@ void Evidence::note_call(const protocol::Heartbeat& heartbeat, PlantTime now) {
   for (const NodeIndex node : heartbeat.links.nodes) {
     if (node >= nodes_.size() || nodes_[node].has_called) continue;
     nodes_[node].has_called = is_fresh;
-    last_newcomer_ = now;
+    dates_.last_newcomer = now;
+    changed_.insert(node);
   }
 }
 
 void Evidence::on_new_plant() {
   for (Testimony& each : nodes_) each.source = {};
+  for (Steady& agent : steady_) agent.source = {};
 }
 
 bool Evidence::hear(const Plant& plant, const protocol::RelayedReport& report, PlantTime now) {
   constexpr std::size_t kMostOfANode = 256;
-  if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
+  grow(plant.nodes().size());
   if (report.witness >= nodes_.size() || !is_instant(report.at_us) || !is_instant(report.silent_for_us)) return false;
-  Testimony& last = nodes_[report.witness];
+  Testimony& last = latest(report.witness);
   if (report.at_us <= last.sent_us || plant_time(report.at_us) > now + timers::kTick) return false;
   const auto is_alike = [&](const protocol::RelayedReport& old) {
     return old.link == report.link && old.way == report.way;
@@ -152,6 +264,7 @@ bool Evidence::hear(const Plant& plant, const protocol::RelayedReport& report, P
   if (known != last.relayed.end() && known->at_us >= report.at_us) return false;
   const protocol::RelayKey* key = relay_keys_.of(report.witness);
   if (key == nullptr || report.proof != proof_of(report, *key)) return false;
+  unsettle(report.witness);
   std::erase_if(last.relayed, [&](const protocol::RelayedReport& old) {
     return is_alike(old) || now - plant_time(old.at_us) >= timers::kLease;
   });
@@ -198,9 +311,8 @@ bool Evidence::read(const Plant& plant, NodeIndex node, const Statement& stateme
     if (next == nullptr) ended_silences_.emplace_back(sent_us - report.since_us);
     if (next == nullptr || next->state != LinkState::silent) last.regained_us = sent_us;
   }
-  if (word.reports.empty() && !last.reports.empty()) reporters_.erase(node);
-  if (!word.reports.empty()) reporters_.insert(node);
   last.reports = std::move(word.reports);
+  list_reporter(node);
   last.programs = std::move(word.programs);
   last.source = statement.source;
   return changed;
@@ -210,39 +322,40 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
   if (!heartbeat.plant_us || !is_instant(*heartbeat.plant_us)) return false;
   // A clock that is ahead buys no longer lease, and the ages of its silences stay what they are.
   const Micros sent_us = std::min(*heartbeat.plant_us, micros(now));
-  const Micros ahead_us = *heartbeat.plant_us - sent_us;
-  if (nodes_.size() < plant.nodes().size()) nodes_.resize(plant.nodes().size());
+  grow(plant.nodes().size());
   std::optional<Statement> statement;
   bool changed = false;
+  std::size_t heard = 0;
   for (const NodeIndex node : heartbeat.links.nodes) {
     if (node >= plant.nodes().size()) continue;
-    Testimony& last = nodes_[node];
+    Testimony& last = latest(node);
     // An agent's plant time can step back, and its own clock cannot.
     const bool same_clock = last.boot == boot && last.local_us != heartbeat.local_us;
     if (same_clock ? heartbeat.local_us < last.local_us : sent_us < last.sent_us) continue;
+    unsettle(node);
+    ++heard;
     if (now - last.sent() >= timers::kOverdueAfter) {
       note_return(last, now);
       if (last.exists() && now - plant_time(sent_us) < timers::kOverdueAfter)
-        last_return_ = {now, last.sent(), last.controller};
+        std::tie(dates_.returned_at, dates_.left_at, dates_.left_controller) =
+            std::tuple(now, last.sent(), last.controller);
     }
-    newest_word_ = std::max(newest_word_, plant_time(sent_us));
+    dates_.newest_word = std::max(dates_.newest_word, plant_time(sent_us));
     if (last.boot != boot && last.has_lease(now))
       last.restarted_us = std::min(sent_us, micros(last.sent() + timers::kHeartbeatEvery));
-    // Nearly always there is nothing new, and a site has 300,000 such words a second.
-    const bool is_repeat = heartbeat.digest != 0 && heartbeat.digest == last.source.digest &&
-                           *heartbeat.plant_us < last.source.ripens_us &&
-                           std::abs(ahead_us - last.source.ahead_us) < kMillisecond;
-    if (!is_repeat) changed |= read(plant, node, statement ? *statement : statement.emplace(plant, heartbeat, sent_us));
-    last.node = node;
+    if (!last.source.holds_for(heartbeat.digest, *heartbeat.plant_us, sent_us))
+      changed |= read(plant, node, statement ? *statement : statement.emplace(plant, heartbeat, sent_us));
     last.read_at = now;
     last.relayed.clear();
     if (heartbeat.links.relay_key) relay_keys_.hear({node, *heartbeat.links.relay_key, sent_us});
     last.is_behind = heartbeat.links.is_behind;
+    if (heartbeat.links.surprise_us > 0) dates_.last_surprise = std::max(dates_.last_surprise, plant_time(sent_us));
     last.boot = boot;
     last.local_us = heartbeat.local_us;
     last.sent_us = sent_us;
     last.controller = heartbeat.controller;
   }
+  if (heard > 0 && heard == heartbeat.links.nodes.size()) settle(heartbeat.links.nodes);
   return changed;
 }
 

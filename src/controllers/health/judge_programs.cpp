@@ -202,6 +202,13 @@ bool is_news(const AttachedProgram& verdict, const AttachedProgram* known) {
 
 }  // namespace
 
+bool has_ailing_program(const Testimony& last) {
+  return std::ranges::any_of(last.programs.all, [](const AttachedProgram& told) {
+    return told.ailment == Ailment::fails || told.keeps_dying || !told.deaths.empty() ||
+           !std::ranges::all_of(told.streaks, &Streak::is_good);
+  });
+}
+
 IsStarting starting_grants(const ledger::Tables& tables) {
   using Starts = absl::flat_hash_set<std::tuple<ChainKey, ProgramKey, NodeIndex>>;
   // It is seldom asked, so the chains are read only then, and once.
@@ -230,22 +237,25 @@ IsLostHost lost_hosts(const ledger::Tables& tables, PlantTime now) {
 
 std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& evidence,
                                             const AttachedPrograms& present, PlantTime now,
-                                            const IsStarting& is_starting, const IsLostHost& is_lost) {
+                                            const IsStarting& is_starting, const IsLostHost& is_lost,
+                                            const absl::btree_set<NodeIndex>* witnesses) {
   const auto is_on_lost_host = [&](const AttachedProgram& one) { return one.host && is_lost && is_lost(*one.host); };
   const auto is_current = [&](const Testimony& last) {
     return last.exists() && now - last.sent() < timers::kOverdueAfter && plant.has_part(node_part(last.node));
   };
   Inquiry inquiry(present, is_starting);
   std::vector<const AttachedProgram*> attached;
-  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+  const auto hear = [&](NodeIndex node) {
     const Testimony& last = evidence.of(node);
-    if (last.programs.all.empty() || !plant.has_part(node_part(node)) || now - last.sent() >= timers::kLease) continue;
+    if (last.programs.all.empty() || !plant.has_part(node_part(node)) || now - last.sent() >= timers::kLease) return;
     for (const AttachedProgram& told : last.programs.all) {
       if (!makes_sense(told)) continue;
       inquiry.hear(told);
       if (told.processes > 0 && is_current(last) && !is_on_lost_host(told)) attached.push_back(&told);
     }
-  }
+  };
+  if (witnesses != nullptr) std::ranges::for_each(*witnesses, hear);
+  for (NodeIndex node = 0; witnesses == nullptr && node < plant.nodes().size(); ++node) hear(node);
   std::ranges::stable_partition(attached, [](const AttachedProgram* told) { return told->role == ProgramRole::stage; });
 
   std::vector<AttachedProgram> verdicts;
@@ -267,6 +277,8 @@ std::vector<AttachedProgram> judge_programs(const Plant& plant, const Evidence& 
                           .host = known.host});
       continue;
     }
+    const bool is_ageing = known.processes == 0 && known.condition != Condition::failed;
+    if (witnesses != nullptr && !is_ageing && !witnesses->contains(known.witness())) continue;
     const Testimony& last = evidence.of(known.witness());
     if (!is_current(last) || last.programs.processes(known.node, known.role, key_of_name(known.name), known.host) > 0)
       continue;

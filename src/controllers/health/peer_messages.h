@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "health/evidence.h"
 #include "health/plant_clock.h"
 #include "health/status.h"
 #include "protocol/management.h"
@@ -35,14 +36,7 @@ struct Pong {
 // Which agents the sender has heard since its last such message. An agent tells its news to all controllers itself, so
 // the receiver has nearly always had the word that an item repeats.
 struct Heard {
-  struct Item {
-    NodeIndex node = 0;        // the first of its agent's
-    std::uint64_t digest = 0;  // these three are the Heartbeat's
-    Micros local_us = 0;
-    Micros plant_us = 0;
-    PACKED_FIELDS;
-  };
-  std::vector<Item> items;
+  std::vector<Repeat> items;
   std::vector<protocol::RelayedReport> relayed;  // those that were new to the sender, and proven
   TAGS(items = 1, relayed = 2);
 };

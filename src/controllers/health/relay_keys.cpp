@@ -27,12 +27,12 @@ std::vector<protocol::NodesRelayKey> RelayKeys::all() const {
   return keys;
 }
 
-std::vector<protocol::NodesRelayKey> RelayKeys::next_older_than(Micros time_us) {
+std::vector<protocol::NodesRelayKey> RelayKeys::next_of(absl::FunctionRef<bool(NodeIndex)> is_silent) {
   constexpr std::size_t kMostAtOnce = 64;
   std::vector<protocol::NodesRelayKey> keys;
   for (std::size_t left = by_node_.size(); left > 0 && keys.size() < kMostAtOnce; --left) {
-    next_ = (next_ + 1) % by_node_.size();
-    if (const auto& known = by_node_[next_]; known && known->heard_us < time_us) keys.push_back(*known);
+    if (++next_ >= by_node_.size()) next_ = 0;
+    if (is_silent(next_) && by_node_[next_]) keys.push_back(*by_node_[next_]);
   }
   return keys;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -20,8 +21,8 @@ class RelayKeys {
   // Null if none is known.
   [[nodiscard]] const protocol::RelayKey* of(NodeIndex node) const;
   [[nodiscard]] std::vector<protocol::NodesRelayKey> all() const;
-  // A few of those that were last heard before then. Each call goes on where the last one ended.
-  [[nodiscard]] std::vector<protocol::NodesRelayKey> next_older_than(Micros time_us);
+  // A few of those whose agents are silent. Each call goes on where the last one ended.
+  [[nodiscard]] std::vector<protocol::NodesRelayKey> next_of(absl::FunctionRef<bool(NodeIndex)> is_silent);
   // Whether a key has changed since the last call.
   [[nodiscard]] bool take_news() { return std::exchange(has_news_, false); }
 

@@ -14,12 +14,8 @@ const LinkReport* report_on(const Evidence& evidence, const KnownWay& way, NodeI
   return evidence.of(end).report_on(end == way.ends[0] ? way.name : reversed(way.name));
 }
 
-// The ways of one failure were last crossed within a tick of each other, and a report takes a moment to get here.
 WayWords::WayWords(const WaysInUse& ways, const Evidence& evidence, PlantTime now, Duration alarm_delay)
-    : ways_(ways),
-      evidence_(evidence),
-      now_(now),
-      ripe_after_(std::max(alarm_delay, timers::kLeastPatience + timers::kTick + timers::kSwitchMargin)) {
+    : ways_(ways), evidence_(evidence), now_(now), ripe_after_(std::max(alarm_delay, kRipeAfter)) {
   for (const NodeIndex witness : evidence.reporters()) {
     for (const LinkReport& report : evidence.of(witness).reports) {
       const KnownWay* way = report.way && report.state > LinkState::starting ? ways.find(*report.way) : nullptr;
@@ -54,7 +50,7 @@ WayWord WayWords::word_of_end(const KnownWay& way, std::size_t end) const {
     const PlantTime said = plant_time(relayed->at_us);
     const Duration silence(relayed->silent_for_us);
     if (silence <= Duration::zero()) return {.kind = WayWord::works, .said = said};
-    if (!may_be_stall(own, other, silence)) return {WayWord::missed, said - silence, said};
+    if (!evidence_.may_be_stall(own, other, silence)) return {WayWord::missed, said - silence, said};
   }
   // A word from before the roll call is from a backlog, in which the one that ends the alarm may come next.
   if (!own.has_lease(now_) || own.sent() < evidence_.roll_called()) return {};
@@ -63,7 +59,7 @@ WayWord WayWords::word_of_end(const KnownWay& way, std::size_t end) const {
     const PlantTime since = std::min(plant_time(report->since_us), own.sent());
     // By now the other end knows of the silence too, so its word alone says whether that goes on.
     if (!own.is_heard(now_) && other.is_heard(now_) && other.sent() - since >= timers::kFailAfter) return {};
-    if (may_be_stall(own, other, own.sent() - since)) return {.kind = WayWord::works, .said = since};
+    if (evidence_.may_be_stall(own, other, own.sent() - since)) return {.kind = WayWord::works, .said = since};
     return {WayWord::missed, since, own.sent()};
   }
   if (!own.is_heard(now_)) return {};

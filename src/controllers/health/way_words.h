@@ -33,6 +33,9 @@ struct WayWord {
 // Reads the evidence about ways at one moment. It looks only at those that are reported or asked about.
 class WayWords {
  public:
+  // The ways of one failure were last crossed within a tick of each other, and a report takes a moment to get here.
+  static constexpr Duration kRipeAfter = timers::kLeastPatience + timers::kTick + timers::kSwitchMargin;
+
   // `alarm_delay` is the age at which the leader acts on a cable's silence. All that is referred to must outlive this.
   WayWords(const WaysInUse& ways, const Evidence& evidence, PlantTime now, Duration alarm_delay);
 

@@ -12,26 +12,21 @@ constexpr Duration kTellEvery = timers::kHeartbeatEvery / 5;
 // A controller that reads a backlog asks for a word only once. If the answer is lost, it asks at the next heartbeat.
 constexpr Duration kAskAgainAfter = timers::kHeartbeatEvery / 2;
 
-bool is_evidence(const protocol::Heartbeat& heartbeat) {
-  return !heartbeat.links.nodes.empty() && heartbeat.plant_us && is_instant(heartbeat.local_us);
-}
-
 }  // namespace
 
-void WordExchange::keep(std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
-  if (!is_evidence(heartbeat) || heartbeat.links.nodes.front() >= slots_.size()) return;
-  Words::Item& known = slots_[heartbeat.links.nodes.front()].word;
-  if (known.boot == boot && heartbeat.local_us < known.heartbeat.local_us) return;
-  if (known.heartbeat.digest != 0 && known.heartbeat.digest == heartbeat.digest) {
-    protocol::Beat{heartbeat.local_us, heartbeat.plant_us}.apply_to(known.heartbeat);
-  } else {
-    known = {boot, heartbeat};
-  }
+std::optional<Repeat> as_repeat(const protocol::Heartbeat& heartbeat) {
+  if (heartbeat.links.nodes.empty() || !heartbeat.plant_us || !is_instant(heartbeat.local_us)) return std::nullopt;
+  return Repeat{heartbeat.links.nodes.front(), heartbeat.digest, heartbeat.local_us, *heartbeat.plant_us};
 }
 
-void WordExchange::tell(const protocol::Heartbeat& heartbeat) {
-  if (!is_evidence(heartbeat)) return;
-  heard_.items.push_back({heartbeat.links.nodes.front(), heartbeat.digest, heartbeat.local_us, *heartbeat.plant_us});
+void WordExchange::keep(std::uint64_t boot, const protocol::Heartbeat& heartbeat) {
+  const std::optional<Repeat> repeat = as_repeat(heartbeat);
+  if (!repeat || repeat->node >= slots_.size()) return;
+  Words::Item& known = slots_[repeat->node].word;
+  Repeat& latest = latest_[repeat->node];
+  if (known.boot == boot && heartbeat.local_us < latest.local_us) return;
+  if (latest.digest == 0 || latest.digest != heartbeat.digest) known = {boot, heartbeat};
+  latest = *repeat;
 }
 
 HostTime WordExchange::next_due() const {
@@ -44,28 +39,37 @@ std::optional<Heard> WordExchange::take_heard(HostTime now) {
   return std::exchange(heard_, {});
 }
 
-const Words::Item* WordExchange::repeat(const Heard::Item& item, AskWords& lacking, HostTime now) {
-  if (item.node >= slots_.size() || !is_instant(item.local_us)) return nullptr;
-  Slot& slot = slots_[item.node];
-  protocol::Heartbeat& known = slot.word.heartbeat;
-  const Duration behind(known.local_us - item.local_us);
-  if (known.digest != 0 && known.digest == item.digest) {
-    if (behind >= Duration::zero()) return nullptr;
-    protocol::Beat{item.local_us, item.plant_us}.apply_to(known);
-    return &slot.word;
-  }
-  // The agent's news has overtaken the item. One that seems much older may be of another process, with another clock.
-  const bool is_overtaken = is_evidence(known) && behind > Duration::zero() && behind < timers::kLease;
-  if (is_overtaken || now - slot.asked_at < kAskAgainAfter) return nullptr;
-  slot.asked_at = now;
-  lacking.nodes.push_back(item.node);
-  return nullptr;
+bool WordExchange::advance(const Repeat& repeat) {
+  if (repeat.node >= latest_.size() || !is_instant(repeat.local_us)) return false;
+  Repeat& latest = latest_[repeat.node];
+  if (latest.digest == 0 || latest.digest != repeat.digest || repeat.local_us <= latest.local_us) return false;
+  latest = repeat;
+  return true;
 }
 
-Words WordExchange::answer(const AskWords& question) const {
+bool WordExchange::asks_for(const Repeat& repeat, HostTime now) {
+  if (repeat.node >= slots_.size() || !is_instant(repeat.local_us)) return false;
+  const Repeat& latest = latest_[repeat.node];
+  Slot& slot = slots_[repeat.node];
+  // The agent's news has overtaken it. One that seems much older may be of another process, with another clock.
+  const Duration behind(latest.local_us - repeat.local_us);
+  const bool is_overtaken = slot.has_word() && behind > Duration::zero() && behind < timers::kLease;
+  if ((latest.digest != 0 && latest.digest == repeat.digest) || is_overtaken || now - slot.asked_at < kAskAgainAfter)
+    return false;
+  slot.asked_at = now;
+  return true;
+}
+
+const Words::Item& WordExchange::word_of(NodeIndex first_node) {
+  Words::Item& word = slots_[first_node].word;
+  protocol::Beat{latest_[first_node].local_us, latest_[first_node].plant_us}.apply_to(word.heartbeat);
+  return word;
+}
+
+Words WordExchange::answer(const AskWords& question) {
   Words words;
   for (const NodeIndex node : question.nodes) {
-    if (node < slots_.size() && is_evidence(slots_[node].word.heartbeat)) words.items.push_back(slots_[node].word);
+    if (node < slots_.size() && slots_[node].has_word()) words.items.push_back(word_of(node));
   }
   return words;
 }

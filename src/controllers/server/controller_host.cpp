@@ -46,7 +46,7 @@ ControllerHost::ControllerHost(const std::filesystem::path& directory, const Mem
                      core_.on_peer(from, std::move(envelope), time_for_core());
                    }),
       sessions_(threads.agents, threads.handshakes, cuts_, thread_.loop(),
-                [this](const Sessions::Arrival& arrival) { core_.on_agent(arrival, time_for_core()); }),
+                [this](std::span<const Sessions::Arrival> arrivals) { hear(arrivals); }),
       core_({.self = membership.self,
              .members = static_cast<std::uint32_t>(membership.addresses.size()),
              .boot = net::random_number(),
@@ -63,6 +63,7 @@ ControllerHost::~ControllerHost() {
   thread_.stop();
   bulk_gossip_.stop();
   decider_.stop();
+  judge_.stop();
   sessions_.stop();
   planners_.stop();
   archiver_.stop();
@@ -81,6 +82,8 @@ void ControllerHost::start(const OnFatal& on_fatal) {
   bulk_gossip_.start(on_fatal);
   decider_.start("decider", on_fatal);
   decider_.post([this] { decider_watch_.set_applying(true); });  // all that it computes is for an entry
+  judge_.start("judge", on_fatal);
+  judge_.post([this] { judge_watch_.set_applying(true); });
   thread_.start("controller", on_fatal, [this] { return round(); });
   const auto on_notices = [this](std::vector<replica::Notice> notices) {
     thread_.post([this, notices = std::move(notices), cluster = status().lineage.cluster] {
@@ -138,9 +141,11 @@ Micros ControllerHost::round() {
   take_calls(monotonic_now());
   const Micros polled = time_for_core();
   controller::Outbox outbox = core_.poll(polled, wall_now_us());
-  // Without its decider a controller cannot lead, so the replica must take it for stuck then too.
-  if (undecided_ == 0 || decider_watch_.has_run(monotonic_now())) replica_.applier().end_round();
+  // Without its decider or its judge a controller cannot lead, so the replica must take it for stuck then too.
+  const bool is_deciding = undecided_ == 0 || decider_watch_.has_run(monotonic_now());
+  if (is_deciding && (!awaits_judge_ || judge_watch_.has_run(monotonic_now()))) replica_.applier().end_round();
   if (outbox.decide) decide(std::move(outbox.decide));
+  if (outbox.judge) judge(std::move(outbox.judge));
   if (outbox.hurry) replica_.hurry();
   const std::int64_t room_left = room_for_puts_.exchange(std::max<std::int64_t>(core_.room_for_puts(), 0));
   is_log_slow_ = core_.is_log_slow();
@@ -198,6 +203,29 @@ void ControllerHost::decide(controller::Outbox::Decide work) {
     decider_watch_.end_round();
     --undecided_;
   });
+}
+
+void ControllerHost::judge(std::function<health::Ruling()> work) {
+  awaits_judge_ = true;
+  judge_.post([this, work = std::move(work)] {
+    thread_.post([this, ruling = work()]() mutable {
+      awaits_judge_ = false;
+      core_.on_ruling(std::move(ruling), time_for_core());
+    });
+    judge_watch_.end_round();
+  });
+}
+
+// Reading the clocks would take longer than a beat does.
+void ControllerHost::hear(std::span<const Sessions::Arrival> arrivals) {
+  constexpr int kBeatsAtOneTime = 64;
+  Micros now = 0;
+  int beats = 0;
+  for (const Sessions::Arrival& arrival : arrivals) {
+    if (beats++ % kBeatsAtOneTime == 0) now = time_for_core();
+    core_.on_agent(arrival, now);
+    if (!arrival.beat || arrival.heartbeat) beats = 0;
+  }
 }
 
 void ControllerHost::give_chores(controller::Outbox& outbox) {

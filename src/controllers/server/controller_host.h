@@ -63,6 +63,8 @@ class ControllerHost final : public Service {
   void publish(controller::Outbox& outbox);
   void deliver(controller::Outbox& outbox);
   void decide(controller::Outbox::Decide work);
+  void judge(std::function<health::Ruling()> work);
+  void hear(std::span<const Sessions::Arrival> arrivals);
   void give_chores(controller::Outbox& outbox);
   void take_snapshot(controller::Outbox::Compact compact);
   void recall_former_access(std::uint64_t cluster);
@@ -71,6 +73,7 @@ class ControllerHost final : public Service {
   net::Credentials credentials_;
   LoopThread thread_;
   LoopThread decider_;
+  LoopThread judge_;
   LoopThread archiver_;
   PlannerThreads planners_;
   Cuts cuts_;
@@ -83,13 +86,15 @@ class ControllerHost final : public Service {
 
   ApplierWatch decider_watch_;              // the controller's thread asks it about the decider's
   std::atomic<std::size_t> undecided_ = 0;  // how many pieces of work the decider's thread has yet to finish
+  ApplierWatch judge_watch_;                // and about the judge's
 
   // For the controller's thread alone.
   SlewMeter slew_;
   controller::Controller core_;
   std::deque<std::pair<std::uint64_t, replica::Notice>> unapplied_;  // each with its cluster
-  Micros paused_at_ = kNever;                                        // when applying last left some for later
-  std::uint64_t recalled_in_ = 0;                                    // the epoch
+  bool awaits_judge_ = false;
+  Micros paused_at_ = kNever;      // when applying last left some for later
+  std::uint64_t recalled_in_ = 0;  // the epoch
   replica::Source::weak_type saving_;
   ledger::AccessPtr saved_access_;  // of the last snapshot that was begun
   std::optional<controller::Outbox::Compact> next_snapshot_;

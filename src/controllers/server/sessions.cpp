@@ -116,7 +116,7 @@ class Sessions::Shard {
       return host_time(kNever);
     batch_ = Batch::on_its_way;
     consumer_.post([this, arrivals = intake_.collect()] {
-      for (const Arrival& arrival : arrivals) on_arrival_(arrival);
+      on_arrival_(arrivals);
       if (batch_.exchange(Batch::none) == Batch::holds_up_the_next) thread.post([] {});
     });
     return host_time(kNever);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/slew.h"
@@ -21,7 +22,7 @@ class Sessions {
  public:
   using Arrival = feed::Arrival;
   // Called on `consumer`.
-  using OnArrival = std::function<void(const Arrival&)>;
+  using OnArrival = std::function<void(std::span<const Arrival>)>;
 
   Sessions(std::size_t threads, std::size_t handshake_threads, const Cuts& cuts, net::Loop& consumer,
            const OnArrival& on_arrival);
