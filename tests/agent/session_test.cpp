@@ -173,7 +173,8 @@ TEST_F(Sessions, ASilenceIsToldAtOnceWhenItIsOldEnoughForAVerdict) {
   const HostTime since = now - 45ms;
   links.reports.push_back({.since_us = micros(since)});
   run(1s);
-  for (const Duration age : {270ms, 900ms}) EXPECT_EQ(std::ranges::count(controllers[3].heartbeats, since + age), 1);
+  for (const Duration age : {100ms, 270ms, 900ms})
+    EXPECT_EQ(std::ranges::count(controllers[3].heartbeats, since + age), 1);
 }
 
 TEST_F(Sessions, LeavesASilentControllerAfterThreeHeartbeatsHoweverManyOthersAreSilent) {

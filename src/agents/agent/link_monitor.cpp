@@ -357,7 +357,7 @@ protocol::LinkReport LinkMonitor::report_on(PortIndex port, const Moment& now) c
 }
 
 protocol::LinkReports LinkMonitor::reports(const Moment& now) const {
-  protocol::LinkReports all{.is_behind = lost_time_.is_behind()};
+  protocol::LinkReports all{.is_behind = lost_time_.is_behind(), .surprise_us = lost_time_.surprise_us()};
   std::ranges::copy_if(nodes_, std::back_inserter(all.nodes),
                        [this](NodeIndex node) { return dataplane_.is_running(node); });
   for (const PortIndex port : active_) {

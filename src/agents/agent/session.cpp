@@ -42,7 +42,7 @@ bool is_about_the_same(std::int64_t one, std::int64_t other) {
 bool say_the_same(const protocol::Heartbeat& one, const protocol::Heartbeat& other) {
   const auto of_agent = [](const protocol::Heartbeat& word) {
     return std::tie(word.controller, word.cluster, word.era, word.links.nodes, word.links.is_behind,
-                    word.links.relay_key);
+                    word.links.surprise_us, word.links.relay_key);
   };
   const auto of_link = [](const protocol::LinkReport& report) {
     return std::tuple(report.link, report.witness, report.way, report.state, report.loss_ppm == protocol::kAllLostPpm);

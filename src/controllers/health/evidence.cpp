@@ -348,7 +348,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     last.read_at = now;
     last.relayed.clear();
     if (heartbeat.links.relay_key) relay_keys_.hear({node, *heartbeat.links.relay_key, sent_us});
-    last.is_behind = heartbeat.links.is_behind;
+    // A stall at one end of a link, and then one at the other, make one long silence.
+    last.is_behind = heartbeat.links.is_behind || heartbeat.links.surprise_us > 0;
     if (heartbeat.links.surprise_us > 0) dates_.last_surprise = std::max(dates_.last_surprise, plant_time(sent_us));
     last.boot = boot;
     last.local_us = heartbeat.local_us;
