@@ -439,6 +439,8 @@ TEST_F(Verdicts, AHeartbeatThatRepeatsTheLastIsNewsOnlyWhenItsSilenceComesOfAge)
     return evidence.hear(plant, sw(0) + 1, word, since + age - ahead);
   };
   EXPECT_TRUE(is_news_at(50ms, 0us));
+  EXPECT_FALSE(is_news_at(90ms, 300us));
+  EXPECT_TRUE(is_news_at(timers::kHeartbeatEvery, 300us));
   EXPECT_FALSE(is_news_at(150ms, 300us));
   EXPECT_EQ(evidence.of(sw(0)).sent(), since + 150ms - 300us);
   EXPECT_TRUE(is_news_at(timers::kDownAfter, 300us));

@@ -139,15 +139,20 @@ set_tests_properties(simulation.bad_links simulation.regions simulation.clocks s
 
 # The simulation again, with one source file of the product replaced by a copy that has a bug. It must report `symptom`.
 # The linker takes the copy's symbols first, and so never loads the library's own object.
-function(plant_bug name file right wrong symptom)
+function(add_planted_program name file right wrong)
   file(GLOB source ${PROJECT_SOURCE_DIR}/src/*/${file})
   set(copy ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
   add_custom_command(OUTPUT ${copy} DEPENDS ${source} plant_bug.cmake VERBATIM
                      COMMAND ${CMAKE_COMMAND} -DSOURCE=${source} -DCOPY=${copy} "-DRIGHT=${right}" "-DWRONG=${wrong}"
                              -P ${CMAKE_CURRENT_SOURCE_DIR}/plant_bug.cmake)
   add_executable(planted_${name} EXCLUDE_FROM_ALL ${copy})
-  target_link_libraries(planted_${name} PRIVATE simulation_main simulation_parts allocator)
+  target_link_libraries(planted_${name} PRIVATE simulation_parts allocator)
   add_dependencies(tests planted_${name})
+endfunction()
+
+function(plant_bug name file right wrong symptom)
+  add_planted_program(${name} ${file} "${right}" "${wrong}")
+  target_link_libraries(planted_${name} PRIVATE simulation_main)
   add_test(NAME simulation.catches_${name} COMMAND planted_${name} --runs 3000 --expect ${symptom} ${ARGN})
 endfunction()
 
@@ -196,6 +201,13 @@ if(NOT SANITIZE)
             "was not told of a new state" --states --with attached drain move ${plain})
   plant_bug(stale_table feed/welcome.cpp "chain.revision <= draft->known" "holding.generation <= draft->known"
             "has an outdated grant" --with move crash pause ${quick})
+  # The loop in which a controller that answers late is sent more. It takes a scene that no seed draws.
+  add_planted_program(endless_relay agent/report_relay.cpp "if (!uplink.exists()) return due"
+                      "if (!uplink.exists()) for (const auto& held : newest_) due.insert(due.end(), 3, held.second.report)")
+  target_sources(planted_endless_relay PRIVATE overload_test.cpp)
+  target_link_libraries(planted_endless_relay PRIVATE GTest::gtest_main)
+  add_test(NAME simulation.catches_endless_relay COMMAND planted_endless_relay)
+  set_tests_properties(simulation.catches_endless_relay PROPERTIES PASS_REGULAR_EXPRESSION "2 \\* at_rest")
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${quick})
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"
