@@ -41,6 +41,7 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 - **The manifest was booked on links, and not on segments.** They count their headers in different places. The outside checker's own formula for frames showed that, before anything ran.
 - **A host that got its sink back repeated 38 parts as lost.** It still knew the source's count from its former stint. We had expected it to notice the other host's instances going by, but an outlet with no grant looks at none. 3 of 1,200 seeds found it.
 - **A revoked chain's sink forgot its count.** So the parts that were lost before the revocation had no word when the chain came back, in 4 of 1,500 seeds. The count now outlasts the outlet.
+- **`apply` sent the reader's first guess as if its user had stated it,** so admission never shortened it. Each of our plants had fitted that guess, and the tests of the search had used the API.
 - **Words about the path kept their place in the order.** Behind a result that `deliver_at_us` holds for seconds, they came as late, and the silence looked like a lost path. They now follow arrivals.
 
 ## What stands in the way

@@ -155,10 +155,11 @@ class Programs(harness.TestCase):
 
     def test_a_spec_keeps_the_standing_period_that_admission_has_chosen(self):
         spec = chain(attached=False, deadline_us=1_500_000, trigger={"min_gap_us": GAP_US, "burst": 9})
-        first = self.cluster.put(spec)
-        self.assertLess(first["spec"]["period_us"], GAP_US)
-        self.cluster.wait_state("c", "running")
-        self.assertIn("unchanged", self.cluster.cli("apply", "-f", self.write("c.json", spec)).stdout)
+        self.cluster.cli("apply", "-f", self.write("c.json", spec))
+        self.assertLess(self.cluster.status("c")["spec"]["period_us"], GAP_US)
+        self.assertIn("unchanged", self.cluster.cli("apply", "-f", self.folder / "c.json").stdout)
+        self.cluster.cli("apply", "-f", self.write("c.json", {**spec, "deadline_us": 2_500_000}))
+        self.assertEqual(self.cluster.status("c")["spec"]["period_us"], GAP_US)
         self.cluster.verify()
 
     def test_each_part_has_one_word_through_a_flood_and_a_dead_node(self):

@@ -102,7 +102,9 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
   } else if (spec.trigger) {
     put(out, R"(,"trigger":{"min_gap_us":)", spec.trigger.min_gap_us);
     put(out, R"(,"burst":)", spec.trigger.burst);
-    put(out, R"(},"period_us":)", spec.period_us);
+    out += '}';
+    // A client leaves the choice to admission, which writes it into the spec.
+    if (written.has(Written::period)) put(out, R"(,"period_us":)", spec.period_us);
   } else if (spec.period_us != plant.timing().cycle_us || written.has(Written::period)) {
     put(out, R"(,"period_us":)", spec.period_us);
   }

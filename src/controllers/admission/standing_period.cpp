@@ -21,6 +21,7 @@ void keep_standing_period(const ledger::Ledger& ledger, ledger::Step& step) {
   const ChainPtr chain = ledger.find_live(put->spec->id);
   if (!chain) return;
   Spec spec = *put->spec;
+  spec.written.fields |= Written::period;
   const SpecPtr next = chain->timed ? chain->next().spec.value_or(nullptr) : nullptr;
   for (const SpecPtr& known : {chain->spec, chain->committed().spec, next}) {
     if (!known) continue;
@@ -35,6 +36,7 @@ void keep_standing_period(const ledger::Ledger& ledger, ledger::Step& step) {
 SpecPtr with_standing_period(planner::Planner& planner, const PlantPtr& plant, const SpecPtr& given) {
   if (!leaves_period_open(*given)) return given;
   Spec spec = *given;
+  spec.written.fields |= Written::period;
   spec.books_headers.value = spec.attached;
   std::optional<planner::Planner> empty;
   const auto fits = [&] {
