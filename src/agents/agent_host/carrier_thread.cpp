@@ -110,7 +110,6 @@ class Runner final : private carrier::Host, private carrier::Network {
       carrier_.on_programs(std::exchange(unanswered_, {}), now);
       for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) at = monotonic_now();
       carrier_.flush();
-      if (programs_ != nullptr) programs_->flush();
       exchange_mail();
       // One at a time, so that a large table holds up no frame.
       if (!orders_.empty()) obey_next();
@@ -134,8 +133,10 @@ class Runner final : private carrier::Host, private carrier::Network {
 
   Ready wait() {
     make_way_for_loop();
+    Micros until = carrier_.next_step();
+    if (programs_ != nullptr && until > monotonic_now()) programs_->flush();
     const Micros now = monotonic_now();
-    Micros until = std::min(carrier_.next_step(), programs_ == nullptr ? kNever : micros(programs_->next_poll()));
+    if (programs_ != nullptr) until = std::min(until, micros(programs_->next_poll()));
     until = std::min({until, socket_.next_poll(now), mailbox_.loop.next_look()});
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
     if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;

@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <cstdint>
+#include <map>
 #include <mutex>
 #include <utility>
 
@@ -101,21 +102,24 @@ std::optional<Buffer> Arena::allocate(std::size_t size, std::size_t limit) {
   std::unique_lock lock(mutex_);
   const auto found = std::ranges::find_if(free_, [&](const auto& one) { return one.second - one.first >= room; });
   if (found == free_.end() || found->first + room > limit) return std::nullopt;
-  auto stretch = free_.extract(found);
-  const std::size_t offset = std::exchange(stretch.key(), stretch.key() + room);
-  if (stretch.key() < stretch.mapped()) free_.insert(std::move(stretch));
+  const std::size_t offset = std::exchange(found->first, found->first + room);
+  if (found->first == found->second) free_.erase(found);
   lock.unlock();
-  const auto release = [self = shared_from_this(), offset, room](std::byte*) { self->give_back(offset, room); };
-  return Buffer(std::shared_ptr<std::byte[]>(memory_ + offset, release), size);
+  auto release = [self = shared_from_this(), offset, room](std::byte*) { self->give_back(offset, room); };
+  return Buffer(std::shared_ptr<std::byte[]>(memory_ + offset, std::move(release)), size);
 }
 
 void Arena::give_back(std::size_t offset, std::size_t room) {
   const std::scoped_lock lock(mutex_);
-  std::size_t end = offset + room;
-  if (const auto after = free_.extract(end)) end = after.mapped();
-  const auto next = free_.lower_bound(offset);
-  const bool joins = next != free_.begin() && std::prev(next)->second == offset;
-  (joins ? std::prev(next)->second : free_[offset]) = end;
+  auto next = std::ranges::lower_bound(free_, std::pair(offset, offset));
+  if (next != free_.end() && next->first == offset + room) {
+    next->first = offset;
+  } else {
+    next = free_.emplace(next, offset, offset + room);
+  }
+  if (next == free_.begin() || std::prev(next)->second != offset) return;
+  std::prev(next)->second = next->second;
+  free_.erase(next);
 }
 
 std::optional<std::size_t> Arena::offset_of(const Buffer& buffer, std::size_t limit) const {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "attachment/buffer.h"
 #include "base/descriptor.h"
@@ -46,9 +47,9 @@ class Arena : public std::enable_shared_from_this<Arena> {
   Descriptor file_;
   std::byte* memory_;
   std::size_t size_;
-  std::size_t asked_for_ = 0;                // of `fetch_pages`
-  InheritingMutex mutex_;                    // a buffer's last copy may go on any of the agent's threads
-  std::map<std::size_t, std::size_t> free_;  // the start and the end of each stretch
+  std::size_t asked_for_ = 0;                              // of `fetch_pages`
+  InheritingMutex mutex_;                                  // a buffer's last copy may go on any of the agent's threads
+  std::vector<std::pair<std::size_t, std::size_t>> free_;  // the start and the end of each stretch, in order
 };
 
 }  // namespace hollowmere::attachment

@@ -22,6 +22,7 @@
 #include "attachment/workers.h"
 #include "base/check.h"
 #include "base/error.h"
+#include "base/indexed_map.h"
 #include "base/inheriting_mutex.h"
 #include "base/log.h"
 #include "net/descriptors.h"
@@ -36,6 +37,8 @@ constexpr std::size_t kMostProcesses = 10'000;
 constexpr std::size_t kMostStrangers = 128;
 // Attaching makes and maps two files. A program that does it in a loop must get only a small share of the thread.
 constexpr Duration kBetweenAccepts{kMillisecond};
+// Waking a thread costs the waker up to 15 us, so a busy agent collects a group's news for so long.
+constexpr Duration kBellsWait{500};
 constexpr Duration kBetweenWarnings{kSecond};
 // A process that takes longer to answer its welcome hangs.
 constexpr auto kToGetReady = std::chrono::seconds(1);
@@ -95,7 +98,7 @@ class Attachments::State {
     HostTime next_expiry = kNoTime;
     std::uint64_t number = 0;  // orders those that expire together
   };
-  using Entries = std::map<Program, Entry>;
+  using Entries = IndexedMap<Program, Entry>;
 
   explicit State(const Settings& settings) : listener_(settings), copier_(settings.copiers) {
     CHECK(epoll && watch(EPOLL_CTL_ADD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
@@ -119,7 +122,7 @@ class Attachments::State {
 
   // Answers are read first, so that an agent which woke late does not blame a program that was on time.
   void poll(HostTime now) {
-    flush();
+    if (now >= ring_by_) flush();
     if (now >= accept_again_) {
       CHECK(watch(EPOLL_CTL_MOD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
       accept_again_ = kNoTime;
@@ -145,18 +148,23 @@ class Attachments::State {
       entry->second.crew->expire(now);
       settle(entry);
     }
+    plan_bells(now);
   }
 
   void flush() {
     for (const std::shared_ptr<Board>& board : unrung_) board->ring();
     unrung_.clear();
+    ring_by_ = kNoTime;
+  }
+  void plan_bells(HostTime now) {
+    if (!unrung_.empty()) ring_by_ = std::min(ring_by_, now + kBellsWait);
   }
 
   [[nodiscard]] HostTime next_poll() const {
     const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty() ||
-                          !events.pushes.empty() || !unrung_.empty() || !unheard_.empty();
-    return has_news ? kLongAgo
-                    : std::min(by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_);
+                          !events.pushes.empty() || !unheard_.empty();
+    if (has_news) return kLongAgo;
+    return std::min({by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_, ring_by_});
   }
 
   // Follows every change of a crew.
@@ -439,7 +447,7 @@ class Attachments::State {
   Copier copier_;
   std::map<Program, Room> rooms_;
   InheritingMutex waiting_rooms_mutex_;
-  std::map<Program, Crew::WaitingRoom> waiting_rooms_;
+  absl::flat_hash_map<Program, Crew::WaitingRoom> waiting_rooms_;
   SharedDevices shared_;
   absl::node_hash_map<int, Connection> connections_;
   std::deque<int> strangers_;
@@ -447,6 +455,7 @@ class Attachments::State {
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Board>> boards_;  // that are in use or on offer, by number
   std::uint64_t boards_made_ = 0;
   Unrung unrung_;
+  HostTime ring_by_ = kNoTime;
   std::vector<std::shared_ptr<Board>> unheard_;  // whose bell may have been lost
   std::vector<int> answering_;
   std::vector<epoll_event> readable_;
@@ -489,8 +498,9 @@ Buffer Attachments::buffer_for(const Program& program, std::size_t size) { retur
 void Attachments::call(const Program& program, Turn turn, HostTime now) {
   const auto entry = state_->entries.find(program);
   if (entry == state_->entries.end()) return state_->events.done.push_back({.tag = turn.tag, .cause = Cause::absent});
-  dynamic_cast<Workers&>(*entry->second.crew).call(std::move(turn), now);
+  static_cast<Workers&>(*entry->second.crew).call(std::move(turn), now);
   state_->settle(entry);
+  state_->plan_bells(now);
 }
 
 void Attachments::announce_turns(const Program& source, HostTime first) {
@@ -510,13 +520,14 @@ void Attachments::answer_push(const Program& source, Uptake uptake) {
 void Attachments::deliver(const Program& sink, Result result, HostTime now) {
   const auto entry = state_->entries.find(sink);
   if (entry == state_->entries.end()) return state_->events.taken.push_back({result.tag, Cause::absent});
-  dynamic_cast<Reader&>(*entry->second.crew).deliver(std::move(result), now);
+  static_cast<Reader&>(*entry->second.crew).deliver(std::move(result), now);
   state_->settle(entry);
+  state_->plan_bells(now);
 }
 
 bool Attachments::renew_lease(const Program& sink, PlantTime from, HostTime lease) {
   const auto entry = state_->entries.find(sink);
-  return entry != state_->entries.end() && dynamic_cast<Reader&>(*entry->second.crew).renew_lease(from, lease);
+  return entry != state_->entries.end() && static_cast<Reader&>(*entry->second.crew).renew_lease(from, lease);
 }
 
 }  // namespace hollowmere::attachment

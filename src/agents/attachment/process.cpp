@@ -63,26 +63,48 @@ std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
 
 std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Buffer& input,
                                               std::span<const Origin> origins, std::optional<Buffer> output) {
-  Loan loan{record};
-  const std::optional<std::size_t> input_offset = share(input, loan);
-  const std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record), reach_);
-  if (!input_offset || !output || !table) return std::nullopt;
-  for (std::byte* next = table->data(); const Origin& origin : takes_details_ ? origins : origins.first(0)) {
+  std::optional<Loan> loan(std::in_place, record);
+  const std::optional<std::size_t> input_offset = share(input, *loan);
+  const std::optional<std::size_t> table_offset =
+      input_offset ? share(takes_details_ ? origins : origins.first(0), input, *input_offset, *loan) : std::nullopt;
+  if (!output || !table_offset) {
+    loan.reset();
+    return loan;
+  }
+  loan->record.input_offset = *input_offset;
+  loan->record.input_length = input.size();
+  loan->record.output_offset = outputs_->offset_of(*output, reach_).value_or(0);
+  loan->record.output_capacity = output->size();
+  loan->record.origins_offset = *table_offset;
+  loan->record.origin_count = origins.size();
+  loan->output = std::move(*output);
+  return loan;
+}
+
+// The origins of a sink's results are nearly always the same, so their table is kept for the next.
+std::optional<std::size_t> Process::share(std::span<const Origin> origins, const Buffer& input,
+                                          std::size_t input_offset, Loan& loan) {
+  if (origins.empty()) return 0;
+  const auto is_same = [](const Origin& one, const Origin& last) {
+    return one.input.size() == 0 &&
+           std::tie(one.name, one.node, one.stage, one.cause) == std::tie(last.name, last.node, last.stage, last.cause);
+  };
+  if (std::ranges::equal(origins, last_origins_, is_same))
+    return inputs_->offset_of(loan.inputs.emplace_back(last_table_), reach_);
+  std::optional<Buffer> table = inputs_->allocate(origins.size() * sizeof(hm_origin_record), reach_);
+  if (!table) return std::nullopt;
+  for (std::byte* next = table->data(); const Origin& origin : origins) {
     const std::optional<std::size_t> offset =
         origin.input.data() == input.data() ? input_offset : share(origin.input, loan);
     if (!offset) return std::nullopt;
     const hm_origin_record entry = record_of(origin, *offset);
     std::memcpy(std::exchange(next, next + sizeof entry), &entry, sizeof entry);
   }
-  loan.inputs.push_back(*table);
-  loan.output = *output;
-  loan.record.input_offset = *input_offset;
-  loan.record.input_length = input.size();
-  loan.record.output_offset = outputs_->offset_of(*output, reach_).value_or(0);
-  loan.record.output_capacity = output->size();
-  loan.record.origins_offset = inputs_->offset_of(*table, reach_).value_or(0);
-  loan.record.origin_count = origins.size();
-  return loan;
+  if (loan.record.kind == HM_RESULT) {
+    last_origins_.assign(origins.begin(), origins.end());
+    last_table_ = *table;
+  }
+  return inputs_->offset_of(loan.inputs.emplace_back(std::move(*table)), reach_);
 }
 
 std::optional<Process::Loan> Process::prepare(const hm_agent_record& record, const Result& result) {
@@ -123,7 +145,7 @@ std::optional<Process::Loan> Process::prepare(const Turn& turn) {
   return loan;
 }
 
-bool Process::lend(Loan loan) {
+bool Process::lend(Loan&& loan) {
   loan.record.number = ++sent_;
   if (ring_) loan.slot = ring_->take_slot();
   loans_.push_back(std::move(loan));

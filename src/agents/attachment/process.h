@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -21,7 +22,7 @@ class Process {
   // A turn or a result. Its buffers are not reused until the process has answered.
   struct Loan {
     hm_agent_record record;
-    std::vector<Buffer> inputs;
+    absl::InlinedVector<Buffer, 2> inputs;
     Buffer output;
     Buffer kept;  // the room for a stage's next state
     std::uint64_t tag = 0;
@@ -68,7 +69,7 @@ class Process {
   // The same for a turn, with its params and its state.
   std::optional<Loan> prepare(const Turn& turn);
   // False if the process has gone. While a frame is being copied for it, the loan is held back with those before it.
-  bool lend(Loan loan);
+  bool lend(Loan&& loan);
   // Sends those, if the copies are made. False if the process has gone.
   bool send_held();
   [[nodiscard]] bool is_held(const Loan& loan) const { return &loan >= loans_.data() + loans_.size() - held_; }
@@ -95,6 +96,8 @@ class Process {
 
  private:
   std::optional<std::size_t> share(const Buffer& bytes, Loan& loan);
+  std::optional<std::size_t> share(std::span<const Origin> origins, const Buffer& input, std::size_t input_offset,
+                                   Loan& loan);
   std::optional<Loan> prepare(const hm_agent_record& record, const Buffer& input, std::span<const Origin> origins,
                               std::optional<Buffer> output);
 
@@ -107,6 +110,8 @@ class Process {
   Buffer post_;  // an hm_post, at the start of the output memory
   std::optional<Ring> ring_;
   std::optional<SourcePage> source_page_;
+  std::vector<Origin> last_origins_;  // of a result, which `last_table_` holds
+  Buffer last_table_;
   Copier& copier_;
   std::shared_ptr<Copier::Account> copies_;
   std::uint64_t sent_ = 0;

@@ -31,6 +31,8 @@ void Workers::enqueue(Batch batch, Test is_over) {
   }
   std::erase_if(batch, is_over);
   if (batch.empty()) return;
+  if (waiting_.empty()) longest_booked_ = {};
+  longest_booked_ = std::max(longest_booked_, std::ranges::max_element(batch, {}, &Turn::booked)->booked);
   const HostTime earliest = std::ranges::min_element(batch, {}, &Turn::finish_by)->finish_by;
   waiting_.emplace(earliest, std::move(batch));
 }
@@ -38,6 +40,11 @@ void Workers::enqueue(Batch batch, Test is_over) {
 void Workers::call(Turn turn, HostTime now) {
   if (ready() == 0) return end(turn.tag, hangs() ? Cause::overran : Cause::absent);
   if (gathering_.emplace_back(std::move(turn)).frames_after > 0) return;
+  const bool is_next = waiting_.empty() && gathering_.size() == 1 && gathering_.front().finish_by > now;
+  if (Process* process = is_next ? best_idle() : nullptr) {
+    lend(*process, gathering_, now);
+    return gathering_.clear();
+  }
   enqueue(std::exchange(gathering_, {}), [&](const Turn& one) { return one.finish_by <= now; });
   hand_out(now);
 }
@@ -50,17 +57,22 @@ void Workers::on_answer(int socket, const Answer& answer, HostTime now) {
   if (loan.is_over) {
     events_.overruns.push_back({loan.tag, now - loan.began});
   } else {
-    const Buffer output = cause == Cause::none ? process.output_of(loan, answer.length) : Buffer();
-    Done& done = events_.done.emplace_back(Done{loan.tag, cause, output, now - loan.began});
+    Done& done = events_.done.emplace_back(Done{loan.tag, cause, {}, now - loan.began});
+    if (cause == Cause::none) done.output = process.output_of(loan, answer.length);
     if (process.failures == 0 && answer.kept_length) done.kept = loan.kept.first(*answer.kept_length);
     done.taken = answer.taken;
   }
   if (run_times_.size() >= kMostRemembered) run_times_.clear();
-  auto& run_times = run_times_[{loan.record.text, loan.record.stage}];
-  run_times = {now - loan.began, run_times[0]};
-  if (!process.is_idle()) return;
+  if (loan.record.stage > 0) {
+    auto& run_times = run_times_[{loan.record.text, loan.record.stage}];
+    run_times = {now - loan.began, run_times[0]};
+  }
+  if (!process.is_idle() || waiting_.empty()) return;
   // A turn that starts too late to finish makes the next one late too, and on a full lane that would never end.
-  for (auto& [finish_by, batch] : std::exchange(waiting_, {}))
+  std::vector<Batch> doubtful;
+  while (!waiting_.empty() && waiting_.begin()->first - now < longest_booked_)
+    doubtful.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
+  for (Batch& batch : doubtful)
     enqueue(std::move(batch), [&](const Turn& turn) { return turn.finish_by < now + least_time_for(turn); });
   hand_out(now);
 }
@@ -100,7 +112,7 @@ void Workers::drop_overdue(HostTime time) {
 void Workers::hand_out(HostTime now) {
   drop_overdue(now);
   for (Process* process = best_idle(); process != nullptr && !waiting_.empty(); process = best_idle())
-    lend(*process, std::move(waiting_.extract(waiting_.begin()).mapped()), now);
+    lend(*process, waiting_.extract(waiting_.begin()).mapped(), now);
 }
 
 // One whose GPU has gone bad gives up at once, and would otherwise take its healthy neighbours' frames.
@@ -113,8 +125,8 @@ Process* Workers::best_idle() {
 }
 
 // The frames that the process's memory has no room for wait until it has answered the others.
-void Workers::lend(Process& process, Batch batch, HostTime now) {
-  std::vector<Process::Loan> loans;
+void Workers::lend(Process& process, std::span<Turn> batch, HostTime now) {
+  absl::InlinedVector<Process::Loan, 1> loans;
   Batch rest;
   for (Turn& turn : batch) {
     if (std::optional<Process::Loan> loan = loans.size() < HM_MOST_FRAMES ? process.prepare(turn) : std::nullopt) {

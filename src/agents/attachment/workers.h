@@ -34,13 +34,14 @@ class Workers final : public Crew {
   [[nodiscard]] Duration least_time_for(const Turn& turn) const;
   void hand_out(HostTime now) override;
   Process* best_idle();
-  void lend(Process& process, Batch batch, HostTime now);
+  void lend(Process& process, std::span<Turn> batch, HostTime now);
   void end(std::uint64_t tag, Cause cause) { events_.done.push_back({.tag = tag, .cause = cause}); }
 
   // The last two of each chain's stage.
   absl::flat_hash_map<std::pair<std::string, std::int32_t>, std::array<Duration, 2>> run_times_;
   Batch gathering_;
   std::multimap<HostTime, Batch> waiting_;  // by the earliest finish_by
+  Duration longest_booked_{};               // none of those is booked for longer
 };
 
 }  // namespace hollowmere::attachment

@@ -21,10 +21,20 @@
 #include <utility>
 #include <vector>
 
+#include "base/indexed_map.h"
 #include "dataplane/dataplane.h"
 #include "frames/instance.h"
 #include "model/timers.h"
 #include "protocol/hosts.h"
+
+namespace hollowmere {
+
+template <class Hash>
+Hash AbslHashValue(Hash hash, const HostedEnd& end) {  // NOLINT(readability-identifier-naming)
+  return Hash::combine(std::move(hash), end.device, end.is_source);
+}
+
+}  // namespace hollowmere
 
 namespace hollowmere::carrier {
 
@@ -176,7 +186,7 @@ class HostPact {
   Micros restored_local_ = -kNever;
   std::map<NodeIndex, Hosts> hosts_;
   std::map<Pair, Line> lines_;
-  std::map<Key, End> ends_;
+  IndexedMap<Key, End> ends_;
   std::deque<std::pair<Micros, Key>> to_forget_;
 };
 

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/indexed_map.h"
 #include "ends/brought_inputs.h"
 #include "ends/forecast.h"
 #include "ends/part_words.h"
@@ -169,8 +170,8 @@ class Outlets {
   Questions questions_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before
   std::uint64_t tags_ = 0;
-  absl::btree_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
-  std::map<Key, Outlet> outlets_;
+  absl::flat_hash_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
+  IndexedMap<Key, Outlet> outlets_;
   std::map<Key, std::pair<Micros, PartWords>> former_parts_;  // of outlets that have gone, and since when
   absl::btree_set<std::pair<Micros, Key>> timers_;
 };

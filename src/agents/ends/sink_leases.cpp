@@ -39,7 +39,8 @@ void SinkLeases::renew(const Key& key, const dataplane::Moment& now) {
 void SinkLeases::poll(const dataplane::Moment& now) {
   if (now.local < next_poll_local_) return;
   next_poll_local_ = now.local + micros(timers::kTick);
-  std::erase_if(runs_, [&](const auto& one) { return !renew(one.first, one.second, now); });
+  for (auto run = runs_.begin(); run != runs_.end();)
+    run = renew(run->first, run->second, now) ? std::next(run) : runs_.erase(run);
 }
 
 }  // namespace hollowmere::carrier

@@ -5,10 +5,10 @@
 // which no other host can have begun. The agent renews that while the program has the word, and the program leaves a
 // word out once its lease has ended. A lease that the agent has seen end is not renewed.
 
-#include <map>
 #include <string>
 #include <utility>
 
+#include "base/indexed_map.h"
 #include "ends/stints.h"
 #include "frames/host.h"
 
@@ -42,7 +42,7 @@ class SinkLeases {
 
   Host& host_;
   const Stints& stints_;
-  std::map<Key, Run> runs_;
+  IndexedMap<Key, Run> runs_;
   Micros next_poll_local_ = -kNever;
 };
 
