@@ -28,6 +28,12 @@
 #include "net/descriptors.h"
 
 namespace hollowmere::attachment {
+
+template <class Hash>
+Hash AbslHashValue(Hash hash, const Program& program) {  // NOLINT(readability-identifier-naming)
+  return Hash::combine(std::move(hash), program.role, program.node, program.name);
+}
+
 namespace {
 
 // Each has two mappings of up to 4 GiB. That leaves the agent a third of its address space, and of Linux's 65,530

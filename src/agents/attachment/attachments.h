@@ -23,10 +23,6 @@ struct Program {
   std::string node;  // an edge node for a stage, and otherwise the chain's device
   std::string name;  // a stage's `program`, and otherwise the chain's id
   auto operator<=>(const Program&) const = default;
-  template <class Hash>
-  friend Hash AbslHashValue(Hash hash, const Program& program) {  // NOLINT(readability-identifier-naming)
-    return Hash::combine(std::move(hash), program.role, program.node, program.name);
-  }
 };
 
 // Why an instance has no result. sdk/ has the same numbers.
@@ -197,8 +193,7 @@ class Attachments {
   [[nodiscard]] int descriptor() const;
   [[nodiscard]] HostTime next_poll() const;
   Events poll(HostTime now);
-  // A thread that serves several programs is woken for its sources and sinks by this, or else by a poll() soon after.
-  // Call it before sleeping.
+  // A thread that serves several programs is woken for its sources and sinks only by this, or else by the next poll().
   void flush();
   // The agent has stood still for so long, and its programs may have too. That time makes none of them hang.
   void excuse(Duration stall);

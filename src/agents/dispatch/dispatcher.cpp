@@ -194,7 +194,7 @@ void Dispatcher::run(Depart task) {
   Flow* flow = table_.flow_at_hop(frame);
   if (task.start == Depart::ticket) {
     std::optional<Depart> own = links_.redeem(frame);
-    if (!own) own = lanes_.redeem(flow, frame);
+    if (!own) own = lanes_.redeem(flow, task);
     if (!own) return;
     task = std::move(*own);
   }

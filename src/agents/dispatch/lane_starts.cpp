@@ -10,6 +10,7 @@ using protocol::Frame;
 
 // Bounds the work of one look at a node with many programs.
 constexpr std::size_t kMostKindsTried = 8;
+constexpr std::size_t kMostJobsTried = 128;
 // Every timer fires a little late, also where the plant declares no jitter. That alone must cost no claim.
 constexpr Micros kTimersLateness = micros(timers::kTickSlack) / 2;
 
@@ -26,18 +27,17 @@ void start_at(Micros now_us, Depart& task, Depart::Start start) {
 
 }  // namespace
 
-std::vector<Depart> LaneStarts::Queue::take(absl::FunctionRef<bool(Job&)> test) {
+std::vector<Depart> LaneStarts::Queue::take(Micros from_us, Micros to_us, absl::FunctionRef<bool(Job&)> test) {
   std::vector<Depart> tasks;
-  for (Job& job : jobs) {
-    if (!test(job)) continue;
-    tasks.push_back(std::move(job.task));
-    job.standing = Standing::taken;
+  for (auto one = jobs.lower_bound(from_us); one != jobs.end() && one->first <= to_us;) {
+    const bool is_taken = test(one->second);
+    if (is_taken) tasks.push_back(std::move(one->second.task));
+    one = is_taken ? jobs.erase(one) : std::next(one);
   }
-  if (!tasks.empty()) std::erase_if(jobs, [](const Job& job) { return job.standing == Standing::taken; });
   return tasks;
 }
 
-LaneStarts::Job& LaneStarts::add(const Flow& flow, Depart task) {
+void LaneStarts::add(const Flow& flow, Depart task, Standing standing) {
   const std::uint32_t hop = task.held.frame.hop;
   const Stage& stage = stage_of_hop(flow, hop);
   Job job{std::move(task), stage.program, batch_slots_on(stage, flow.legs[hop].node->spec, table_.slot_us())};
@@ -47,8 +47,9 @@ LaneStarts::Job& LaneStarts::add(const Flow& flow, Depart task) {
   }
   Queue& queue = queues_[flow.path[hop + 1]];
   queue.look_us = now_.plant;
-  const auto start_of = [](const Job& one) { return one.task.start_us(); };
-  return *queue.jobs.insert(std::ranges::upper_bound(queue.jobs, start_of(job), {}, start_of), std::move(job));
+  job.standing = standing;
+  if (standing != Standing::ahead) watch(queue, job);
+  queue.jobs.emplace(job.task.start_us(), std::move(job));
 }
 
 bool LaneStarts::is_suspect(const Flow& flow, const Depart& task) {
@@ -57,7 +58,7 @@ bool LaneStarts::is_suspect(const Flow& flow, const Depart& task) {
 
 void LaneStarts::advance(const Flow& flow, Depart& task) {
   if (needs_no_lane(flow, task)) return start_at(now_.plant, task, Depart::early);
-  if (!calls_.is_on_probation(flow, task.held.frame.hop)) add(flow, task.leave_ticket());
+  if (!calls_.is_on_probation(flow, task.held.frame.hop)) add(flow, task.leave_ticket(), Standing::ahead);
 }
 
 std::optional<Depart> LaneStarts::add_late(const Flow& flow, Depart task) {
@@ -66,7 +67,7 @@ std::optional<Depart> LaneStarts::add_late(const Flow& flow, Depart task) {
     start_at(now_.plant, task, is_skip ? Depart::late : Depart::given_up);
     return task;
   }
-  add(flow, std::move(task)).standing = Standing::late;
+  add(flow, std::move(task), Standing::late);
   return std::nullopt;
 }
 
@@ -90,20 +91,25 @@ void LaneStarts::lose_claim(const Flow& flow, Job& job, Fate cause) {
   room_.give_back(flow, frame);
 }
 
-std::optional<Depart> LaneStarts::redeem(const Flow* flow, const Frame& frame) {
+std::optional<Depart> LaneStarts::redeem(const Flow* flow, const Depart& ticket) {
+  const Frame& frame = ticket.held.frame;
   for (auto& [node, queue] : queues_) {
-    const auto job = std::ranges::find_if(queue.jobs, [&](const Job& one) { return one.task.is_of(frame); });
-    if (job == queue.jobs.end() || job->standing != Standing::ahead) continue;
+    const auto [first, end] = queue.jobs.equal_range(ticket.start_us());
+    const auto entry = std::find_if(first, end, [&](const auto& one) { return one.second.task.is_of(frame); });
+    if (entry == end || entry->second.standing != Standing::ahead) continue;
+    Job* job = &entry->second;
     queue.look_us = now_.plant;
     job->standing = Standing::due;
+    watch(queue, *job);
     if (flow != nullptr && forfeits(*flow, job->task)) {
       lose_claim(*flow, *job, Fate::overran);
+      watch(queue, *job);
       break;
     }
     // It must not be parted from batch mates that start now in any case.
     if (leeway_.may_go_late(frame) && (!leeway_.has_fixed_seats(node) || now_.plant > stands_until(*job))) break;
     Depart task = std::move(job->task);
-    queue.jobs.erase(job);
+    queue.jobs.erase(entry);
     return task;
   }
   return std::nullopt;
@@ -116,6 +122,11 @@ Micros LaneStarts::stands_until(const Job& job) const {
   if (job.standing == Standing::late) return task.of_use_us - own_us;
   return task.start_us() + std::max<Micros>(0, task.until_us - task.held.due_us) +
          std::min(kTimersLateness, own_us / 2);
+}
+
+void LaneStarts::watch(Queue& queue, const Job& job) const {
+  queue.reach_us = std::max(queue.reach_us, job.task.start_us());
+  queue.lapse_us = std::min(queue.lapse_us, stands_until(job) + 1);
 }
 
 std::size_t LaneStarts::processes_of(NodeIndex node, const Job& job) const {
@@ -135,8 +146,8 @@ Micros LaneStarts::next_look() const {
 std::vector<Depart> LaneStarts::take_batch(const dataplane::Joins<Message>& joins) {
   for (auto& [node, queue] : queues_) {
     if (queue.look_us > now_.plant) continue;
-    queue.look_us = kNever;
-    std::vector<Depart> batch = take_lost(queue);
+    std::vector<Depart> batch = now_.plant >= queue.lapse_us ? take_lost(queue) : std::vector<Depart>();
+    queue.look_us = queue.jobs.empty() ? kNever : queue.lapse_us;
     if (batch.empty() && !queue.jobs.empty() && table_.fabric.node(node) != nullptr && !calls_.waits_for_a_lane(node)) {
       const std::vector<Work> at_work = calls_.at_work_on(node, now_);
       batch = take_due(node, queue, at_work);
@@ -150,14 +161,15 @@ std::vector<Depart> LaneStarts::take_batch(const dataplane::Joins<Message>& join
 }
 
 std::vector<Depart> LaneStarts::take_lost(Queue& queue) {
-  return queue.take([&](Job& job) {
+  queue.lapse_us = kNever;
+  return queue.take(-kNever, queue.reach_us, [&](Job& job) {
     if (job.standing == Standing::ahead) return false;
     const Flow* flow = table_.flow_at_hop(job.task.held.frame);
     if (flow == nullptr) return true;
     if (job.standing == Standing::due && now_.plant > stands_until(job))
       lose_claim(*flow, job, job.is_crowded_out ? Fate::overran : Fate::host_lag);
     if (now_.plant <= stands_until(job)) {
-      queue.look_us = std::min(queue.look_us, stands_until(job) + 1);
+      watch(queue, job);
       return false;
     }
     start_at(now_.plant, job.task, job.is_crowded_out ? Depart::withheld : Depart::given_up);
@@ -184,7 +196,8 @@ std::vector<Depart> LaneStarts::take_due(NodeIndex node, Queue& queue, std::span
            std::cmp_greater_equal(std::ranges::count(at_work, job.program, &Work::program), processes_of(node, job));
   };
   const Job* first = nullptr;
-  for (Job& job : queue.jobs) {
+  for (auto& [booked_us, job] : queue.jobs) {
+    if (booked_us > queue.reach_us) break;
     if (job.standing != Standing::due) continue;
     const bool must_wait = lacks_a_process(job);
     job.is_crowded_out |= must_wait;
@@ -196,16 +209,22 @@ std::vector<Depart> LaneStarts::take_due(NodeIndex node, Queue& queue, std::span
   if (first == nullptr) return {};
   const Micros start_us = first->task.start_us();
   const std::string program = first->program;
-  return queue.take([&](const Job& job) {
-    return job.standing == Standing::due && job.task.start_us() == start_us && job.program == program;
-  });
+  return queue.take(start_us, start_us,
+                    [&](const Job& job) { return job.standing == Standing::due && job.program == program; });
 }
 
 std::vector<Depart> LaneStarts::take_into_free_room(NodeIndex node, Queue& queue, std::span<const Work> at_work,
                                                     const dataplane::Joins<Message>& joins) {
   if (std::ssize(at_work) >= table_.fabric.node(node)->spec.lanes) return {};
+  // The first frames mostly make a batch that fits, and hundreds may wait behind them.
   std::vector<Job*> left;
-  for (Job& job : queue.jobs) {
+  for (auto& [booked_us, job] : queue.jobs) {
+    if (left.size() == kMostJobsTried) break;
+    if (!left.empty() && left.size() == left.front()->lengths.size() && left.front()->excess_us == 0 &&
+        std::ranges::all_of(left, [&](const Job* one) { return one->is_like(*left.front()); })) {
+      if (const std::size_t count = most_that_fit(node, queue, left, at_work))
+        return start_together(queue, std::span(left).first(count));
+    }
     const Frame& frame = job.task.held.frame;
     const Flow* flow = table_.flow_at_hop(frame);
     if (flow == nullptr || (job.standing != Standing::late && !leeway_.may_go_early(frame))) continue;
@@ -219,9 +238,7 @@ std::vector<Depart> LaneStarts::take_into_free_room(NodeIndex node, Queue& queue
   std::ranges::stable_partition(left, [](const Job* job) { return job->excess_us == 0; });
   for (std::size_t tried = 0; tried < kMostKindsTried && !left.empty(); ++tried) {
     const Job* head = left.front();
-    const auto others = std::ranges::stable_partition(left, [&](const Job* one) {
-      return one->program == head->program && one->lengths == head->lengths && one->excess_us == head->excess_us;
-    });
+    const auto others = std::ranges::stable_partition(left, [&](const Job* one) { return one->is_like(*head); });
     const std::size_t count = most_that_fit(node, queue, {left.begin(), others.begin()}, at_work);
     if (count == 0) {
       // Frames that are ahead bring their own room, so they may fit without the late ones before them.
@@ -230,17 +247,24 @@ std::vector<Depart> LaneStarts::take_into_free_room(NodeIndex node, Queue& queue
                  is_late(head) ? std::find_if_not(left.begin(), others.begin(), is_late) : others.begin());
       continue;
     }
-    const Micros until_us = now_.plant + head->lengths[count - 1] * table_.slot_us();
-    const Frame& frame = head->task.held.frame;
-    leeway_.note_stay(*table_.flow_at_hop(frame), frame, until_us + head->excess_us);
-    for (Job* job : std::span(left).first(count)) {
-      start_at(now_.plant, job->task, job->standing == Standing::late ? Depart::late : Depart::early);
-      job->task.batch = {count, until_us};
-      job->standing = Standing::taken;
-    }
-    return queue.take([](const Job& job) { return job.standing == Standing::taken; });
+    return start_together(queue, std::span(left).first(count));
   }
   return {};
+}
+
+std::vector<Depart> LaneStarts::start_together(Queue& queue, std::span<Job* const> jobs) {
+  const Job& head = *jobs.front();
+  const Micros until_us = now_.plant + head.lengths[jobs.size() - 1] * table_.slot_us();
+  const Frame& frame = head.task.held.frame;
+  leeway_.note_stay(*table_.flow_at_hop(frame), frame, until_us + head.excess_us);
+  const Micros first_us = head.task.start_us();
+  const Micros last_us = jobs.back()->task.start_us();
+  for (Job* job : jobs) {
+    start_at(now_.plant, job->task, job->standing == Standing::late ? Depart::late : Depart::early);
+    job->task.batch = {jobs.size(), until_us};
+    job->standing = Standing::taken;
+  }
+  return queue.take(first_us, last_us, [](const Job& job) { return job.standing == Standing::taken; });
 }
 
 std::size_t LaneStarts::most_that_fit(NodeIndex node, Queue& queue, std::span<Job* const> jobs,
@@ -270,7 +294,7 @@ std::size_t LaneStarts::most_that_fit(NodeIndex node, Queue& queue, std::span<Jo
 
 void LaneStarts::forget(GrantId grant) {
   for (auto& [node, queue] : queues_)
-    std::erase_if(queue.jobs, [grant](const Job& job) { return job.task.held.frame.grant == grant; });
+    std::erase_if(queue.jobs, [grant](const auto& one) { return one.second.task.held.frame.grant == grant; });
 }
 
 }  // namespace hollowmere::carrier

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -32,7 +33,7 @@ class LaneStarts {
   // For a frame that has come after its last chance. Returns it if it need not wait here.
   std::optional<Depart> add_late(const Flow& flow, Depart task);
   // What a ticket stands for, unless that has gone early or has to wait longer. The flow may be null.
-  std::optional<Depart> redeem(const Flow* flow, const protocol::Frame& frame);
+  std::optional<Depart> redeem(const Flow* flow, const Depart& ticket);
 
   // A lane or a process may have become free, or a join may have got an input.
   void look_again();
@@ -53,25 +54,36 @@ class LaneStarts {
     Micros excess_us = 0;               // by which it is known to take longer
     Standing standing = Standing::ahead;
     bool is_crowded_out = false;  // it has waited for a call that overran
+
+    // They can share a batch.
+    [[nodiscard]] bool is_like(const Job& other) const {
+      return program == other.program && lengths == other.lengths && excess_us == other.excess_us;
+    }
   };
 
   struct Queue {
-    std::vector<Job> jobs;  // in the order of their bookings
+    std::multimap<Micros, Job> jobs;  // by their booked starts
+    Micros reach_us = -kNever;        // all that are booked later are ahead
+    Micros lapse_us = kNever;         // before then none loses its claim or its use
     Micros look_us = kNever;
 
-    // Moves out those that pass the test.
-    std::vector<Depart> take(absl::FunctionRef<bool(Job&)> test);
+    // Moves out those that are booked within those times and pass the test.
+    std::vector<Depart> take(Micros from_us, Micros to_us, absl::FunctionRef<bool(Job&)> test);
   };
 
-  Job& add(const Flow& flow, Depart task);
+  void add(const Flow& flow, Depart task, Standing standing);
   [[nodiscard]] bool forfeits(const Flow& flow, const Depart& task);
   void lose_claim(const Flow& flow, Job& job, Fate cause);
   [[nodiscard]] Micros stands_until(const Job& job) const;
+  // Call it when the job is no longer ahead.
+  void watch(Queue& queue, const Job& job) const;
   [[nodiscard]] std::size_t processes_of(NodeIndex node, const Job& job) const;
   std::vector<Depart> take_lost(Queue& queue);
   std::vector<Depart> take_due(NodeIndex node, Queue& queue, std::span<const Work> at_work);
   std::vector<Depart> take_into_free_room(NodeIndex node, Queue& queue, std::span<const Work> at_work,
                                           const dataplane::Joins<Message>& joins);
+  // They are in the order of their bookings.
+  std::vector<Depart> start_together(Queue& queue, std::span<Job* const> jobs);
   // Of the first of these jobs, how many can start together now.
   std::size_t most_that_fit(NodeIndex node, Queue& queue, std::span<Job* const> jobs, std::span<const Work> at_work);
 

@@ -197,14 +197,14 @@ void Calls::call_source(const Flow& flow, Message message, Micros finish_us, Mic
 
 void Calls::borrow_frame(const Flow& flow, const protocol::Frame& frame) {
   const Cycles cycles(flow);
-  const auto known = by_key_.find({.chain = flow.grant().chain,
-                                   .cycle_us = cycles.start_of(cycles.containing(frame.release_us) - 1),
-                                   .period_us = flow.period_us,
-                                   .node = flow.path[frame.hop],
-                                   .stage = 0,
-                                   .generation_or_bytes = most_bytes(flow, frame.hop)});
-  if (known == by_key_.end()) return;
-  Call& call = calls_.at(known->second);
+  Call* const known = find({.chain = flow.grant().chain,
+                            .cycle_us = cycles.start_of(cycles.containing(frame.release_us) - 1),
+                            .period_us = flow.period_us,
+                            .node = flow.path[frame.hop],
+                            .stage = 0,
+                            .generation_or_bytes = most_bytes(flow, frame.hop)});
+  if (known == nullptr) return;
+  Call& call = *known;
   if (call.spec->params != flow.holding.spec->params) return;
   call.fate ? answer(call, {frame}) : call.waiting.push_back({frame});
 }
@@ -269,16 +269,22 @@ void Calls::inherit(const Flow& flow, const Moment& now) {
   }
 }
 
+Calls::Call* Calls::find(const Key& key) {
+  const auto tags = by_place_.find(key.place());
+  if (tags == by_place_.end()) return nullptr;
+  for (const std::uint64_t tag : tags->second) {
+    if (Call& call = calls_.at(tag); call.key.generation_or_bytes == key.generation_or_bytes) return &call;
+  }
+  return nullptr;
+}
+
 // Specs of one phase may share a stage's slots. Both have a frame for them if a camera has heard late of the change.
 bool Calls::has_rival(const Key& key, Micros release_us, const Window& window) const {
-  Key first = key;
-  Key last = key;
-  first.generation_or_bytes = 0;
-  last.generation_or_bytes = UINT64_MAX;
-  return std::any_of(by_key_.lower_bound(first), by_key_.upper_bound(last), [&](const auto& entry) {
-    const Call& other = calls_.at(entry.second);
-    return other.release_us == release_us && other.start_us < window.due_us && window.start_us < other.due_us;
-  });
+  const auto tags = by_place_.find(key.place());
+  return tags != by_place_.end() && std::ranges::any_of(tags->second, [&](std::uint64_t tag) {
+           const Call& other = calls_.at(tag);
+           return other.release_us == release_us && other.start_us < window.due_us && window.start_us < other.due_us;
+         });
 }
 
 // A hang counts as a death only after a second, in which each further frame would take another process. So while a
@@ -323,16 +329,16 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                 .node = flow.path[place],
                 .stage = static_cast<std::uint8_t>(stage),
                 .generation_or_bytes = stage == 0 ? most_bytes(flow, place) : flow.holding.generation};
-  if (is_source && !by_key_.contains(key)) {
+  Call* const known = find(key);
+  if (is_source && known == nullptr) {
     Instance& last = last_turns_[{key.chain, key.node}];
     if (!instance.follows(last)) return;
     last = instance;
   }
-  if (!is_source && !by_key_.contains(key) && has_rival(key, frame.release_us, window))
+  if (!is_source && known == nullptr && has_rival(key, frame.release_us, window))
     return answered_.emplace_back(Answered{message}).message.drop(Fate::no_grant);
-  const auto [known, is_new] = by_key_.try_emplace(key, tags_ + 1);
-  if (!is_new) {
-    Call& call = calls_.at(known->second);
+  if (known != nullptr) {
+    Call& call = *known;
     // After a restore or an abort, the source may have had this turn with another recipe.
     if (is_source && call.spec->params != spec.params)
       return answered_.emplace_back(Answered{message, true}).message.drop(Fate::no_grant);
@@ -341,6 +347,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
   const Micros for_copies_us = stage == 0                        ? instance.end_us
                                : flow.siblings->flows.size() > 1 ? deadline_of(flow, message.label)
                                                                  : -kNever;
+  by_place_[key.place()].push_back(tags_ + 1);
   calls_[++tags_] = {.key = key,
                      .program = program,
                      .release_us = frame.release_us,
@@ -692,7 +699,10 @@ void Calls::note_run_time(const Call& call, Duration run_time) {
 
 void Calls::sweep(Micros now_plant) {
   while (!expiries_.empty() && expiries_.begin()->first < now_plant) {
-    by_key_.erase(calls_.extract(expiries_.begin()->second).mapped().key);
+    const std::uint64_t tag = expiries_.begin()->second;
+    const auto tags = by_place_.find(calls_.extract(tag).mapped().key.place());
+    tags->second.erase(std::ranges::find(tags->second, tag));
+    if (tags->second.empty()) by_place_.erase(tags);
     expiries_.erase(expiries_.begin());
   }
   if (now_plant < swept_us_ + dataplane::kMaxCatchUp) return;
@@ -708,7 +718,7 @@ void Calls::sweep(Micros now_plant) {
 
 void Calls::clear() {
   calls_.clear();
-  by_key_.clear();
+  by_place_.clear();
   last_turns_.clear();
   slow_jobs_.clear();
   swept_us_ = -kNever;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
 #include <memory>
 #include <optional>
 #include <span>
@@ -100,7 +101,9 @@ class Calls {
     NodeIndex node;
     std::uint8_t stage;  // as in attachment::Turn
     std::uint64_t generation_or_bytes;
-    auto operator<=>(const Key&) const = default;
+
+    using Place = std::tuple<ChainKey, Micros, std::int32_t, NodeIndex, std::uint8_t>;
+    [[nodiscard]] Place place() const { return {chain, cycle_us, period_us, node, stage}; }
   };
 
   // Frames that a stage was given together, or a single one.
@@ -209,6 +212,7 @@ class Calls {
 
   void call(const Flow& flow, const attachment::Program& program, const Message& message,
             std::vector<attachment::Origin> origins, TurnStates states, const Window& window, const Moment& now);
+  [[nodiscard]] Call* find(const Key& key);
   [[nodiscard]] bool has_rival(const Key& key, Micros release_us, const Window& window) const;
   [[nodiscard]] bool may_hang_too_many(Call& call, const Moment& now);
   void observe(const Call& call, const attachment::Done& done);
@@ -226,8 +230,8 @@ class Calls {
   Report& report_;
   Witness& witness_;
   std::uint64_t tags_ = 0;
-  absl::btree_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
-  absl::btree_map<Key, std::uint64_t> by_key_;
+  absl::node_hash_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
+  absl::flat_hash_map<Key::Place, absl::InlinedVector<std::uint64_t, 2>> by_place_;
   absl::btree_multimap<Micros, std::uint64_t> expiries_;
   absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
   absl::flat_hash_map<Job, Slowness> slow_jobs_;

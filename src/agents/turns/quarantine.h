@@ -29,6 +29,10 @@ class Quarantine {
     std::uint64_t generation = 0;
     std::uint8_t stage = 0;
     auto operator<=>(const Frames&) const = default;
+    template <class Hash>
+    friend Hash AbslHashValue(Hash hash, const Frames& frames) {  // NOLINT(readability-identifier-naming)
+      return Hash::combine(std::move(hash), frames.chain, frames.generation, frames.stage);
+    }
   };
 
   // `is_alone` if no other frame in hand can have been the cause. Returns whether these frames will now be withheld.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "turns/quarantine.h"
 
@@ -36,7 +37,7 @@ class TrackRecord {
   };
 
   struct Ward {
-    absl::btree_map<Frames, Record> proven;
+    absl::flat_hash_map<Frames, Record> proven;
     Micros sick_until_us = -kNever;
   };
 
