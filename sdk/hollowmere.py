@@ -197,7 +197,7 @@ class _Connection:
 
     def wait(self, most_ms: float) -> bool:
         """Whether receive() has something. Its group has looked at the socket of one that shares a board."""
-        if self.shares_board or (self.board and self.is_in_batch):
+        if self.shares_board or (self.is_in_batch and self.has_record()):
             return self.has_record()
         polled = self.poller.poll(most_ms)
         self.has_hung_up = bool(polled and polled[0][1] & select.POLLHUP)
