@@ -116,7 +116,8 @@ VARIANTS: dict[str, Callable[[Form], Form]] = {
     "loose-first": lambda form: in_order(form, lambda chain: -int(chain["deadline_us"])),
     "more-memory": with_twice_the_memory,
     "one-tree": in_one_tree,
-    "one-class": in_one_class}
+    "one-class": in_one_class,
+    "unassigned": lambda form: in_one_class(in_one_tree(form))}
 
 
 def schedule(form: Form, folder: Path, cycles: int = 0) -> Held:

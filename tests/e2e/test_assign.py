@@ -48,6 +48,12 @@ class Assign(harness.TestCase):
         self.assertEqual(run_json("schedule", self.out, self.chains)["chains"], len(CHAINS))
         self.assertNotIn("assign", run("validate", self.out, "-f", self.chains).stdout)
 
+    def test_validate_names_the_small_class_for_a_tight_loop_beside_pictures(self):
+        one_class = self.write("before.json", self.in_one_tree())
+        self.assertNotIn("small_dscp", run("validate", one_class, "-f", self.chains).stdout)
+        tight = self.write("tight.json", [*CHAINS[:-1], CHAINS[-1] | {"deadline_us": 4_000}])
+        self.assertIn("small_dscp", run("validate", one_class, "-f", tight).stdout)
+
     def test_hosts_can_run_the_stage_share_the_load_and_span_two_zones(self):
         plant = self.assign(two_ways(), "--hosts", 2)
         hosts = [node(plant, f"cam{n}")["host"] for n in range(6)]

@@ -1,9 +1,11 @@
 // N1608: each combination of hosts is tried before a chain is refused.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "model/segment.h"
 #include "planner/desk.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::workshop {
 namespace {
@@ -68,6 +70,73 @@ TEST_F(HostChoice, OnlyACompleteSearchSaysImpossible) {
   EXPECT_EQ(desk->refuse(spec).reason, Reason::impossible);
   build({{camera, many}, {plc, many}});
   EXPECT_EQ(desk->refuse(spec).reason, Reason::search_gave_up);
+}
+
+TEST_F(HostChoice, ACameraJoinsTheHostThatHasJobsOfItsPeriod) {
+  const NodeIndex other = sketch.device();
+  connect({camera, other, plc, first, second, third});
+  build({{camera, {second}}, {other, {first, second}}, {plc, {third}}});
+  spec.stages = {{.wcet_us = 1'000, .out_bytes = 64}};
+  desk->admit(spec);
+  std::tie(spec.id, spec.source) = std::pair("next", other);
+  EXPECT_EQ(hosts_of(spec), std::vector({second, third}));
+}
+
+// More cameras than the trunk of their one tree can carry, though there is a second trunk.
+class FullTrunk : public HostChoice {
+ protected:
+  FullTrunk() {
+    const NodeIndex cell = sketch.passive_switch();
+    for (int trunk = 0; trunk < 2; ++trunk) sketch.link(cell, hub, kGigabit);
+    connect({plc, first, second, third}, 10 * kGigabit);
+    std::vector<std::pair<NodeIndex, std::vector<NodeIndex>>> hosts{{plc, {first, second, third}}};
+    for (NodeIndex& one : cameras) {
+      sketch.link(one = sketch.device(), cell, kGigabit);
+      hosts.push_back({one, {first, second, third}});
+    }
+    sketch.link(camera, cell, kGigabit);
+    connect({fourth});
+    build(hosts);
+    spec.deadline_us = 50'000;
+    spec.bytes = 500'000;
+    spec.stages = {{.wcet_us = 1'000, .out_bytes = 64}};
+  }
+
+  const Spec& chain(std::size_t number) {
+    std::tie(spec.id, spec.source) = std::pair(std::to_string(number), cameras.at(number));
+    return spec;
+  }
+
+  std::array<NodeIndex, 70> cameras;
+};
+
+TEST_F(FullTrunk, IsRefusedWithoutASearchAndNamesTheRemedy) {
+  std::size_t held = 0;
+  while (desk->put(chain(held)).index() == 0) ++held;
+  EXPECT_GE(held, 10U);
+  spec.bytes *= 2;
+  const std::int64_t used = desk->planner.search().effort().used();
+  const Refusal refusal = desk->refuse(spec);
+  EXPECT_EQ(desk->planner.search().effort().used(), used);
+  EXPECT_EQ(refusal.reason, Reason::no_room);
+  EXPECT_THAT(refusal.message, ::testing::ContainsRegex("its rates come to .* states no tree.*`assign`"));
+}
+
+TEST_F(FullTrunk, APlannerThatOnlyFollowsPlansAsOneThatChecks) {
+  planner::Planner follower(plant);
+  std::vector<GrantPtr> booked;
+  for (std::size_t number = 0; number < 8; ++number)
+    follower.book_unchecked(booked.emplace_back(desk->admit(chain(number)).front()));
+  for (const GrantPtr& grant : std::span(booked).first(3)) {
+    follower.release(*grant);
+    desk->planner.search().bookings().release(*grant);
+  }
+  const Spec& next = chain(8);
+  EXPECT_EQ(*std::get<0>(follower.plan(next)).front(), *std::get<0>(desk->planner.plan(next)).front());
+  const Levels& levels = desk->planner.search().bookings().levels();
+  for (const Hop& hop : booked.back()->hops)
+    EXPECT_EQ(follower.search().bookings().levels().level(hop.resource, hop.queue_class),
+              levels.level(hop.resource, hop.queue_class));
 }
 
 }  // namespace

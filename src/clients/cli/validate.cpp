@@ -6,6 +6,8 @@
 #include "commissioning/assign.h"
 #include "format/plant_limits.h"
 #include "format/write.h"
+#include "model/graph.h"
+#include "model/passive.h"
 #include "model/trees.h"
 
 namespace hollowmere::cli {
@@ -40,6 +42,22 @@ void name_assign_if_it_helps(const Plant& plant, const client::Changes& changes)
         counted(better.given_small, "hosted device"));
 }
 
+// `assign` cannot add the class, since the switches must get its queue first.
+void name_small_class_if_it_helps(const Plant& plant, const client::Changes& changes) {
+  // A loop with less time than this cannot wait behind pictures at each port of a full plant.
+  constexpr std::int32_t kTightUs = 10'000;
+  if (plant.layout().packets.has_small_class()) return;
+  const std::vector<SpecPtr> specs = specs_in(changes);
+  const auto is_small = [&](const SpecPtr& spec) { return is_line(*spec) && spec->bytes < full_frame(plant); };
+  const auto loops = std::ranges::count_if(specs, [&](const SpecPtr& spec) {
+    return is_small(spec) && spec->deadline_us <= kTightUs && plant.is_hosted(spec->source);
+  });
+  if (loops == 0 || std::ranges::all_of(specs, is_small) || std::ranges::none_of(plant.nodes(), &Node::passive)) return;
+  say("Pictures share their queues with {} of {} or less, which may not fit so. State small_dscp and small_pcp, and "
+      "run `assign`.",
+      counted(loops, "control loop"), duration_text(kTightUs));
+}
+
 int validate(const Arguments& arguments) {
   const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
   format::PlantLimits().check(*plant);
@@ -56,6 +74,7 @@ int validate(const Arguments& arguments) {
   if (arguments.has("--file"))
     say("So is what -f gives: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
   name_assign_if_it_helps(*plant, changes);
+  name_small_class_if_it_helps(*plant, changes);
   return kOk;
 }
 

@@ -37,8 +37,9 @@ Nodes reached_from(const Plant& plant, const Nodes& senders, PartIndex without) 
       at_passive[node].is_queued = false;
     }
     for (const Plant::Port& port : plant.ports(node)) {
+      if (plant.is_hosted(port.to)) continue;  // only its host is ever asked for
       const TreeSet trees = plant.is_paced(port.out) ? here & plant.trees().of(port.link) : here;
-      if (!avoids(plant, port, without) || trees.none()) continue;
+      if (trees.none() || !avoids(plant, port, without)) continue;
       if (plant.is_passive(port.to)) {
         Arrivals& known = at_passive[port.to];
         if ((trees & ~known.trees).any() && !std::exchange(known.is_queued, true)) queue.push_back(port.to);

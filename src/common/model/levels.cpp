@@ -226,6 +226,7 @@ std::optional<Obstacle> Levels::move(Way way) {
 }
 
 void Levels::settle() {
+  if (is_put_off_) return;
   move(Way::up);
   for (const ResourceIndex port : std::exchange(may_fall_, {})) touch(port);
   move(Way::down);
@@ -359,6 +360,7 @@ const absl::flat_hash_map<ResourceIndex, ResourceIndex>& Levels::blamed() const 
 }
 
 bool Levels::is_overbooked(ResourceIndex port) const {
+  if (is_put_off_) return false;
   return queues_.is_overbooked(port) || ((!overfull_.empty() || !overdrawn_.empty()) && blamed().contains(port));
 }
 

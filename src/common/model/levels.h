@@ -48,6 +48,8 @@ class Levels {
   // Books these flows in the place of the chain's earlier ones. Nothing may be read until settle() has been called.
   void set(ChainKey chain, std::vector<Flow> flows);
   void settle();
+  // Meanwhile settle() does nothing, and no port counts as overbooked. So many changes move each level only once.
+  void put_off_settling(bool puts_off) { is_put_off_ = puts_off; }
   // Around a loop, levels that should fall can keep each other up. That is safe, but depends on what was booked
   // earlier. This works out afresh all the levels that bear on a limit which is passed, so that the verdict does not.
   void recheck();
@@ -130,6 +132,7 @@ class Levels {
   std::vector<Load*> stale_;
   std::vector<ResourceIndex> may_fall_;
   std::vector<Move> moves_;  // of the present trial
+  bool is_put_off_ = false;
   bool has_shrunk_ = false;  // something has been taken away, so not all levels need be the least
   absl::flat_hash_set<const Path*> overdrawn_;
   absl::flat_hash_set<ResourceIndex> overfull_;  // the ports that pass a memory or a listed time

@@ -23,7 +23,7 @@ Unbooked::Unbooked(planner::Planner& planner, std::span<const GrantPtr> grants) 
 
 Unbooked::~Unbooked() {
   clean_up([this] {
-    for (const GrantPtr& grant : grants_) planner_.book(grant);
+    for (const GrantPtr& grant : grants_) planner_.book_unchecked(grant);
   });
 }
 

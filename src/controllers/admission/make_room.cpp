@@ -17,6 +17,7 @@ namespace {
 using Chains = std::vector<const Chain*>;
 
 constexpr int kWaysForAMove = 6;
+constexpr std::int64_t kEffortOfAPlan = 500'000;
 constexpr std::size_t kMostCandidates = 256;
 
 // How hard it is likely to be to find the chain another place. A job needs its slots in a row.
@@ -220,8 +221,16 @@ class Search {
   Grants plan_without(const Spec& spec, const Chains& chains) {
     const Unbooked gone(planner_, gone_);
     const Unbooked loose(planner_, grants_of(chains));
-    --plans_left_;
-    return try_plan(planner_, spec);
+    return plan(spec);
+  }
+
+  // Across passive switches a plan that fails can take as long as dozens that do not, and counts so.
+  Grants plan(const Spec& spec) {
+    const std::int64_t used = planner_.search().effort().used();
+    Grants grants = try_plan(planner_, spec);
+    const bool is_weighed = holders_.tables().plant->has_segments();
+    plans_left_ -= 1 + (is_weighed ? (planner_.search().effort().used() - used) / kEffortOfAPlan : 0);
+    return grants;
   }
 
   // The chains that must leave for the grants to fit, bulkiest first. Where there is a choice, the bulky ones stay.
@@ -230,7 +239,7 @@ class Search {
     const Unbooked gone(planner_, gone_);
     const Unbooked loose(planner_, grants_of(chains));
     Grants booked = grants;
-    for (const GrantPtr& grant : grants) planner_.book(grant);
+    for (const GrantPtr& grant : grants) planner_.book_unchecked(grant);
     std::erase_if(chains, [&](const Chain* chain) {
       const Grants own = hollowmere::grants_of(*chain);
       const bool stays = book_all(planner_, own);
@@ -259,9 +268,8 @@ class Search {
   // Beside its old grant a chain's programs cost nothing, so the planner may leave it in the memory that is wanted.
   Grants plan_move(const Chain& chain, const Spec& spec) {
     const Grants old = hollowmere::grants_of(chain);
-    const auto plan = [&] {
-      --plans_left_;
-      Grants grants = try_plan(planner_, spec);
+    const auto find = [&] {
+      Grants grants = plan(spec);
       // Staying where it is would be no move.
       if (std::ranges::equal(grants, old, [](const GrantPtr& a, const GrantPtr& b) { return *a == *b; }))
         grants.clear();
@@ -270,7 +278,7 @@ class Search {
       release_all(planner_, grants);
       return std::optional(grants);
     };
-    if (std::optional<Grants> grants = plan()) return std::move(*grants);
+    if (std::optional<Grants> grants = find()) return std::move(*grants);
     // They were open, or the chain would not be movable.
     const auto open_hosts = [&](bool open) {
       for (const GrantPtr& grant : old) {
@@ -278,7 +286,7 @@ class Search {
       }
     };
     open_hosts(false);
-    Grants grants = plan().value_or(Grants());
+    Grants grants = find().value_or(Grants());
     open_hosts(true);
     return grants;
   }
@@ -316,7 +324,7 @@ class Search {
   }
 
   const Grants& book(const Grants& grants) {
-    for (const GrantPtr& grant : grants) planner_.book(booked_.emplace_back(grant));
+    for (const GrantPtr& grant : grants) planner_.book_unchecked(booked_.emplace_back(grant));
     return grants;
   }
 

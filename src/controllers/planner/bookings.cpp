@@ -123,14 +123,34 @@ void Bookings::release(const Grant& grant) {
   count(grant, -1);
 }
 
+// A planner that only follows the ledger settles now and then, so that its next plan has little to catch up on.
+void Bookings::put_off() {
+  constexpr std::size_t kMostUnsettledHops = 4'096;
+  if (unmetered_ports_.size() > kMostUnsettledHops) settle();
+  is_put_off_ = true;
+  levels().put_off_settling(true);
+}
+
+void Bookings::settle() {
+  if (!std::exchange(is_put_off_, false)) return;
+  levels().put_off_settling(false);
+  levels().settle();
+  meter_ports();
+}
+
+void Bookings::meter_ports() {
+  for (const ResourceIndex port : unmetered_ports_)
+    meter_link(port, levels().queues().fill(port).rate * slots_ - meters_[port].load);
+  unmetered_ports_.clear();
+}
+
 // After the grant has been booked or released.
 void Bookings::count(const Grant& grant, std::int32_t sign) {
   forget_answers();
   for (const Hop& hop : grant.hops) {
-    if (hop.is_paced())
-      meter_link(hop.resource,
-                 occupancy_.levels().queues().fill(hop.resource).rate * slots_ - meters_[hop.resource].load);
+    if (hop.is_paced()) unmetered_ports_.push_back(hop.resource);
   }
+  if (!is_put_off_) meter_ports();
   if (grant.is_fallback() || !grant.seats.empty()) meter_reserve(grant);
   if (grant.is_fallback()) return;
   open_batches_.count_jobs(grant, sign);

@@ -49,6 +49,10 @@ class Bookings {
 
   bool book(const GrantPtr& grant);
   void release(const Grant& grant);
+  // After put_off(), grants may be booked and released, but book() does not check the ports, and nothing may be read
+  // until settle(). The ports' levels then move once for all those changes.
+  void put_off();
+  void settle();
 
   void set_attached(AttachedProgramsPtr programs);
   [[nodiscard]] const AttachedPrograms& attached() const { return *attached_; }
@@ -120,6 +124,8 @@ class Bookings {
   [[nodiscard]] const LoadedPrograms& programs() const { return occupancy_.programs(); }
   [[nodiscard]] std::span<const GrantPtr> booked_for(ChainKey chain) const { return occupancy_.booked_for(chain); }
   [[nodiscard]] bool is_overbooked(ResourceIndex resource) const { return occupancy_.is_overbooked(resource); }
+  // The period whose jobs take most of the edge node, in slots. Zero if it is empty.
+  [[nodiscard]] std::int32_t home_period(NodeIndex edge) const;
   [[nodiscard]] std::int32_t empty_nodes(std::uint32_t district) const { return districts_[district].empty_nodes; }
   [[nodiscard]] float district_price(std::uint32_t district) const { return districts_[district].price; }
 
@@ -195,6 +201,7 @@ class Bookings {
 
   void number_links(const Plant& plant);
   void forget_answers();
+  void meter_ports();
   Surveys& surveys_for(std::int32_t period, const Rate& rate);
   void fold_free(std::span<const std::int32_t> row, std::int32_t capacity, std::span<std::int32_t> free) const;
   void count(const Grant& grant, std::int32_t sign);
@@ -223,6 +230,8 @@ class Bookings {
   std::vector<Traffic> traffic_;
   std::vector<std::uint32_t> link_versions_;
   std::vector<Meter> meters_;  // by resource
+  bool is_put_off_ = false;
+  std::vector<ResourceIndex> unmetered_ports_;
   std::vector<Edge> edges_;
   std::vector<std::uint32_t> versions_;
   std::vector<District> districts_;

@@ -215,6 +215,7 @@ float CostModel::load_cost(NodeIndex node) const {
 
 float CostModel::node_fee(NodeIndex node, float job_cost) const {
   if (!allowed_.empty() && !std::ranges::binary_search(allowed_, node)) return kUnusable;
+  if ((marks_[node_part(node)] & kNoJobs) != 0) return kUnusable;
   // A node that lacks the program is closed to this stage.
   if (spec_->attached && (filter_.barred & kClosed) != 0 &&
       !bookings_.attached().serves(node, program_, chain_of(*spec_)))
@@ -240,7 +241,9 @@ float CostModel::node_cost(NodeIndex node, std::uint32_t number, const Job& job,
   } else {
     const Bookings::Vacancy& vacancy = bookings_.vacancy(node, number);
     if (vacancy.longest < job.slots) return kUnusable;
-    if (spec_->attached && bookings_.longest_call(*spec_, stage_ - spec_->stages.data(), node, effort_) < job.slots)
+    const bool lacks_processes = spec_->attached && bookings_.attached().processes(node, ProgramRole::stage, program_) <
+                                                        plant_.capacity(node_resource(node));
+    if (lacks_processes && bookings_.longest_call(*spec_, stage_ - spec_->stages.data(), node, effort_) < job.slots)
       return kUnusable;
     const float waste = own.empty() ? misfit(node, vacancy.gaps, vacancy.home_period, job.slots)
                                     : misfit(node, left_beside(vacancy.gaps, own).value_or(Gaps{}), period_, job.slots);

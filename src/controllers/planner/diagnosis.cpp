@@ -88,18 +88,14 @@ class Diagnosis {
 
   // If a port of a segment held the search up. On an empty plant, that settles it only where nothing leads around.
   std::optional<Refusal> short_of_queue(const SearchResult& result, bool empty) {
-    const auto cause = result.shortage ? search_.ports().cause_at(result.shortage->resource, empty) : std::nullopt;
-    if (!result.shortage || !cause) return std::nullopt;
-    const ResourceIndex port = result.shortage->resource;
-    Refusal refusal{.reason = Reason::no_room,
-                    .message = fmt::format("there is no room {} on {}: {}", empty ? "even on an empty plant" : "now",
-                                           name_of_resource(plant_, port), *cause),
-                    .shortage = result.shortage};
+    std::optional<Refusal> refusal = result.shortage ? refuse_at_port(search_, *result.shortage, empty) : std::nullopt;
+    if (!refusal) return std::nullopt;
     if (empty) {
-      const bool is_avoidable = analysis::has_way_around(plant_, spec_, part_of(port), search_.stretches());
-      refusal.reason = is_avoidable ? Reason::search_gave_up : Reason::impossible;
+      const PartIndex link = part_of(result.shortage->resource);
+      const bool is_avoidable = analysis::has_way_around(plant_, spec_, link, search_.stretches());
+      refusal->reason = is_avoidable ? Reason::search_gave_up : Reason::impossible;
     }
-    return with_guess(std::move(refusal));
+    return with_guess(std::move(*refusal));
   }
 
   Refusal gave_up() {
@@ -411,8 +407,18 @@ Refusal diagnose_graph(GrantSearch& search, const Spec& spec, const SearchResult
 
 }  // namespace
 
+std::optional<Refusal> refuse_at_port(GrantSearch& search, const Shortage& shortage, bool empty) {
+  const std::optional<std::string> cause = search.ports().cause_at(shortage.resource, empty);
+  if (!cause) return std::nullopt;
+  return Refusal{.reason = Reason::no_room,
+                 .message = fmt::format("there is no room {} on {}: {}", empty ? "even on an empty plant" : "now",
+                                        name_of_resource(search.plant(), shortage.resource), *cause),
+                 .shortage = shortage};
+}
+
 Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail) {
   if (detail == Detail::none) return {.reason = Reason::no_room, .message = "there is no room now"};
+  const Budget budget(search.effort(), Budget::kAmple);
   return is_line(spec) ? Diagnosis(search, spec, failure).run() : diagnose_graph(search, spec, failure);
 }
 

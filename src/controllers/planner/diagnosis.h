@@ -15,4 +15,7 @@ inline constexpr Micros kLongestOfferUs = 100 * kSecond;
 // if it were healthy too. Its best_deadline_us is only a guess, for the caller to confirm.
 Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail);
 
+// Nothing unless this request has noted why that port had no room.
+std::optional<Refusal> refuse_at_port(GrantSearch& search, const Shortage& shortage, bool empty);
+
 }  // namespace hollowmere::planner

@@ -141,6 +141,7 @@ SearchResult GrantSearch::find_alone(const Spec& spec, SearchFilter filter) {
     if (!result.grant && !result.ruled_out && !progress.no_route) run_pass(spec, filter, pass, progress, result);
     if (filter.gives_up_early) return result;
   }
+  progress.bounded |= result.full_stretches > 0 || is_slowed_by_headroom(filter);
   if (!result.grant && !progress.bounded && (result.routed || progress.reached_horizon) && !effort_.spent())
     try_quickest(spec, filter, kEffortForOneMoreTry, result);
   if (!result.grant && filter.wants_offer && result.late >= kForever && (progress.reached_horizon || progress.too_slow))
@@ -155,7 +156,7 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
                            SearchResult& result) {
   const bool quick = pass.aim == Aim::quick;
   // An empty plant has nothing to keep tidy.
-  if (!quick && filter.empty) return;
+  if (!quick && (filter.empty || (progress.too_slow && is_slowed_by_headroom(filter)))) return;
   costs_.forget_strikes();
   int full_stretches = result.full_stretches;
   for (int tried = 0; tried < pass.tries && effort_.left() > (quick ? 0 : progress.kept_for_quick); ++tried) {
@@ -171,6 +172,7 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
     // No other route leads around a stretch. Only a quicker one may help, since it lets the rate there be lower.
     if (std::exchange(full_stretches, result.full_stretches) < result.full_stretches && (!quick || tried > 0)) return;
     progress.too_slow |= outcome == Fit::too_slow;
+    if (outcome == Fit::too_slow && is_slowed_by_headroom(filter)) return;
     progress.quick_tries += quick && outcome == Fit::no_slots ? 1 : 0;
     if (outcome == Fit::too_slow && !result.grant && quick && !std::exchange(progress.bounded, true))
       try_quickest(spec, filter, kEffortForAQuickerRoute, result);
@@ -183,6 +185,11 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
       }
     }
   }
+}
+
+// Neither the router nor the exact search counts that time, so asking them again finds no quicker route.
+bool GrantSearch::is_slowed_by_headroom(SearchFilter filter) {
+  return segments_.needs_headroom() && !stretches().empty() && !filter.empty;
 }
 
 // Tries the quickest route past the horizon, to learn how late it is.
@@ -290,7 +297,7 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
     result.shortage_cost = route_[miss.leg].cost;
   }
   result.late = std::min(result.late, miss.late);
-  if (miss.shortage.needed > 0 && is_on_a_stretch(miss.shortage.resource)) ++result.full_stretches;
+  count_full_stretch(miss.shortage, result);
   if (miss.wait > 0) costs_.strike(route_[miss.leg].resource, std::min(miss.wait, std::max<Slots>(allowed, 1)));
   if (miss.wait > 0 && std::ranges::count(route_, route_[miss.leg].resource, &Leg::resource) > 1)
     costs_.penalize(route_[miss.leg].resource);
@@ -300,8 +307,11 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
   }
 }
 
-bool GrantSearch::is_on_a_stretch(ResourceIndex port) {
-  return std::ranges::any_of(stretches(), [&](const Stretch& one) { return std::ranges::count(one.links, port) > 0; });
+void GrantSearch::count_full_stretch(const Shortage& shortage, SearchResult& result) {
+  const auto passes = [&](const Stretch& one) { return std::ranges::count(one.links, shortage.resource) > 0; };
+  const bool is_full = shortage.needed > 0 && std::ranges::any_of(stretches(), passes);
+  result.full_stretches += is_full ? 1 : 0;
+  ports().note_shortage(is_full ? std::optional(shortage) : std::nullopt);
 }
 
 // The bound search looks at each stage by itself.
@@ -341,10 +351,10 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   if (const std::optional<Obstacle> obstacle = plant().has_segments() ? ports().obstacle_to(grant) : std::nullopt) {
     ports().note_cause(*obstacle);
     costs_.penalize(obstacle->cause);
-    if (is_on_a_stretch(obstacle->cause)) ++result.full_stretches;
     const Hop& hop = *std::ranges::find(grant.hops, obstacle->cause, &Hop::resource);
     result.shortage = {hop.resource,
                        std::int64_t{hop.runs.front().amount} * (spec.period_us / plant().timing().slot_us), 0};
+    count_full_stretch(*result.shortage, result);
     return false;
   }
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));

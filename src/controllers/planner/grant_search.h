@@ -79,6 +79,7 @@ class GrantSearch {
   SearchResult find_among_batches(const Spec& spec, SearchFilter filter);
   SearchResult find_alone(const Spec& spec, SearchFilter filter);
   bool run_seat_pass(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
+  bool is_slowed_by_headroom(SearchFilter filter);
   void find_offer(const Spec& spec, SearchFilter filter, SearchResult& result);
   void try_hints(const Spec& spec, SearchFilter filter, SearchResult& result);
   BoundSearch::Outcome find_quickest(const Spec& spec, SearchFilter filter, BoundSearch::View view, Slots limit,
@@ -87,7 +88,7 @@ class GrantSearch {
   Fit fit(const Spec& spec, SearchFilter filter, const Pass& pass, SearchResult& result);
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
-  bool is_on_a_stretch(ResourceIndex port);
+  void count_full_stretch(const Shortage& shortage, SearchResult& result);
   [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool fits_as_booked(const GrantPtr& grant);
   bool accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result);

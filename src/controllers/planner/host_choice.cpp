@@ -17,12 +17,22 @@ namespace {
 constexpr double kClosedCost = 1e6;
 constexpr double kPriceWeight = 20;
 constexpr double kMemoryWeight = 10;
+constexpr double kMixingCost = 3;
 // Of all combinations together. Each costs a whole search, which takes the longer the more ends a graph has.
 constexpr std::size_t kMostStretchesToTry = 64;
 
 std::int64_t speed_of(const Plant& plant, const Stretch& stretch) {
   const auto mbps = [&](ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps; };
   return mbps(std::ranges::min(stretch.links, {}, mbps));
+}
+
+// A source's stage mostly runs on its host. Jobs of one period pack well there, and leave the empty hosts to other
+// periods.
+double cost_of_mixing(const Plant& plant, const Bookings& bookings, const Spec& spec, NodeIndex host) {
+  const std::int32_t home = plant.capacity(node_resource(host)) > 0 ? bookings.home_period(host) : 0;
+  const std::int32_t own = spec.period_us / plant.timing().slot_us;
+  if (home == own) return 0;
+  return home > 0 && std::max(home, own) % std::min(home, own) == 0 ? kMixingCost / 2 : kMixingCost;
 }
 
 // The cheapest way to each of the device's hosts, and any that is faster than the cheaper ones. The cheapest first.
@@ -35,6 +45,7 @@ Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, cons
     for (const Way& way : bookable_ways(plant, device, host, spec.attached)) {
       Stretch stretch{device, host, from_device, links_of(plant, from_device ? way : reversed(way))};
       double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
+      if (from_device && !spec.stages.empty()) cost += cost_of_mixing(plant, bookings, spec, host);
       for (const ResourceIndex link : stretch.links) {
         cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price +
                 kMemoryWeight * price_of_queue(memory_used(plant, link, queues.fill(link)));

@@ -14,6 +14,7 @@ namespace hollowmere::planner {
 
 enum Mark : std::uint8_t {
   kClosed = 1,
+  kNoJobs = 2,     // it may pass messages on, but runs no stage
   kBanned = 4,     // by this request alone
   kPenalized = 8,  // used only where there is no way round
   kClashing = 16,  // with the chain's own budget for another instance

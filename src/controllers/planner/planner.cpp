@@ -16,6 +16,7 @@
 #include "planner/missing_programs.h"
 #include "planner/own_slots.h"
 #include "planner/protection.h"
+#include "planner/remedy.h"
 #include "planner/standby.h"
 
 namespace hollowmere::planner {
@@ -84,9 +85,9 @@ class Planner::Impl {
     std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));
     std::vector<CameraPace> paces = paces_to_keep(*plant_, spec, earlier);
     // A chain that has a place, or has lost one, goes where it can.
-    is_newcomer_ =
+    const bool is_newcomer =
         std::ranges::count(earlier, nullptr) == std::ssize(earlier) && !options.is_out && options.may_lack.empty();
-    search_.segments().set_needs_headroom(is_newcomer_ && has_many_devices_);
+    search_.segments().set_needs_headroom(is_newcomer && has_many_devices_);
     if (!paces.empty() && !options.twin && options.protects.empty()) {
       PlanOptions quick = options;
       quick.explain = false;
@@ -94,8 +95,10 @@ class Planner::Impl {
     }
     for (CameraPace& pace : paces) pace.may_rise = true;
     Plan plan = plan_at_paces(spec, options, std::move(paces));
-    if (auto* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && options.explain)
+    if (auto* refusal = std::get_if<Refusal>(&plan); refusal != nullptr && options.explain) {
       blame_headroom(spec, *refusal);
+      refusal->message += remedy_in_plant(*plant_, spec, *refusal);
+    }
     search_.segments().set_needs_headroom(false);
     return plan;
   }
@@ -112,8 +115,6 @@ class Planner::Impl {
         "a deadline of {} us leaves no time for the queues on its way to grow, so it would close their ports to other "
         "chains",
         spec.deadline_us);
-    if (!plant_->layout().packets.has_small_class() && spec.bytes < full_frame(*plant_))
-      refusal.message += "; small messages need far less in a class of their own (small_dscp)";
     if (refusal.best_deadline_us)
       refusal.message += fmt::format("; the best deadline on offer is {} us", *refusal.best_deadline_us);
   }
@@ -124,17 +125,20 @@ class Planner::Impl {
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Refusal> best;
     HostChoices choices = twin ? HostChoices{{stretches_of(*plant_, *twin)}} : choices_of_hosts(spec, options.was_on);
+    const Budget budget(search_.effort(), budget_for(spec, options));
     if (std::optional<Grants> grants = try_on_hosts(spec, options, choices)) return std::move(*grants);
-    PlanOptions each = options;
+    if (!twin && !choices.sets.front().empty()) {
+      if (std::optional<Grants> grants = try_each(spec, options, choices)) return std::move(*grants);
+      if (!options.explain) return diagnose(search_, spec, {}, Detail::none);
+      if (std::optional<Refusal> full = refuse_for_stretches(spec, options, choices)) return std::move(*full);
+    }
     for (Stretches& stretches : choices.sets) {
-      // One reason is enough, unless it is one that only holds if it holds for all.
-      if (best && best->reason != Reason::impossible) each.explain = false;
-      if (!each.explain && is_newcomer_ && (best || !is_line(spec)) && search_.ports().obstacle_to(spec, stretches))
-        continue;
       use_hosts(spec, std::move(stretches));
-      Plan plan = plan_with_hosts(spec, each);
+      Plan plan = plan_with_hosts(spec, options);
       if (std::holds_alternative<Grants>(plan)) return plan;
       if (Refusal& refusal = std::get<Refusal>(plan); !best || says_more(refusal, *best)) best = std::move(refusal);
+      // One reason is enough, unless it is one that only holds if it holds for all.
+      if (best->reason != Reason::impossible) break;
     }
     if (best && best->reason == Reason::impossible && !choices.is_complete) {
       best->reason = Reason::search_gave_up;
@@ -142,6 +146,42 @@ class Planner::Impl {
                       best->message;
     }
     return std::move(best).value_or(Refusal{});
+  }
+
+  // Without explaining. A graph that may go without some of its ends needs no room on their stretches.
+  std::optional<Grants> try_each(const Spec& spec, PlanOptions options, const HostChoices& choices) {
+    options.explain = false;
+    if (choices.sets.size() > 1 && is_line(spec) && lacks_lanes_beside_others(search_, spec, 1)) return std::nullopt;
+    for (const Stretches& stretches : choices.sets) {
+      if (search_.effort().is_over_budget()) break;
+      if (options.may_lack.empty() && search_.ports().shortage_on(spec, stretches)) continue;
+      use_hosts(spec, stretches);
+      Plan plan = plan_with_hosts(spec, options);
+      if (auto* grants = std::get_if<Grants>(&plan)) return std::move(*grants);
+      if (has_many_devices_) search_.ports().give_up_on(stretches);
+    }
+    return std::nullopt;
+  }
+
+  // The usual refusal on a full plant, which takes one search to confirm.
+  std::optional<Refusal> refuse_for_stretches(const Spec& spec, const PlanOptions& options,
+                                              const HostChoices& choices) {
+    const auto is_short = [&](const Stretches& set) { return search_.ports().shortage_on(spec, set).has_value(); };
+    if (!has_many_devices_ || !is_whole(options) || !std::ranges::all_of(choices.sets, is_short)) return std::nullopt;
+    use_hosts(spec, choices.sets.front());
+    if (!fits_when_empty(spec)) return std::nullopt;
+    return refuse_at_port(search_, *search_.ports().shortage_on(spec, choices.sets.front()), false);
+  }
+
+  // Across passive switches, searches multiply: for each set of hosts, each branch, each first grant and each fallback.
+  // On a large plant they share the work of one search for each of the chain's ends, or two if it needs many fallbacks.
+  std::int64_t budget_for(const Spec& spec, const PlanOptions& options) {
+    if (!plant_->has_segments() || !has_many_devices_) return Budget::kAmple;
+    const Budget ample(search_.effort(), Budget::kAmple);
+    search_.allow_effort(spec);
+    const bool has_many_fallbacks = spec.protection != Protection::none && spec.protection != Protection::edge;
+    const std::int64_t searches = std::max<std::int64_t>(std::ssize(ends_of(spec)), 2) * (has_many_fallbacks ? 2 : 1);
+    return search_.effort().left() * searches / options.effort_divisor;
   }
 
   // A picture that is sent on from its camera's host takes its rate twice, and each time in half the time.
@@ -156,6 +196,7 @@ class Planner::Impl {
     for (const Stretches& stretches : choices.sets) {
       const NodeIndex host = host_of(stretches, spec.source, true);
       if (std::ranges::count(tried, host) > 0 || !analysis::may_run(*plant_, spec.stages.front(), host)) continue;
+      if (search_.ports().shortage_on(spec, stretches)) continue;
       tried.push_back(host);
       pinned.stages.front().on = {host};
       use_hosts(pinned, stretches);
@@ -253,6 +294,7 @@ class Planner::Impl {
   // A search that looks for an offer can come upon another first grant, which may stand in the way of its protection.
   // Offers are confirmed without that, so the request for one must be admitted in the same way.
   Plan plan_fully(const Spec& spec, const PlanOptions& options) {
+    const Budget budget(search_.effort(), budget_for(spec, options));
     allow_effort(spec, options);
     Plan plan = plan_as(spec, options, Detail::full);
     if (std::holds_alternative<Grants>(plan) || !asks_for_protection(spec)) return plan;
@@ -349,6 +391,7 @@ class Planner::Impl {
       if (plan.index() == 0) offer_has_seat_ = !std::get<Grants>(plan).front()->seats.empty();
       return plan.index() == 0;
     };
+    const Budget budget(search_.effort(), budget_for(spec, options));
     allow_effort(spec, options);
     const std::int64_t allowed = search_.effort().left();
     for (Micros step_us = slot_us; !admits(offer_us); step_us *= 4) {
@@ -409,7 +452,6 @@ class Planner::Impl {
   PlantPtr plant_;
   GrantSearch search_;
   bool has_many_devices_;
-  bool is_newcomer_ = false;     // the chain that is being planned
   std::unique_ptr<Impl> empty_;  // books nothing; made when it is first asked
   double risk_share_ = 1;
   bool offer_has_seat_ = false;  // in the last plan that confirmed an offer
@@ -424,12 +466,21 @@ Planner& Planner::operator=(Planner&&) noexcept = default;
 void Planner::extend_plant(const PlantPtr& plant) { impl_ = std::make_unique<Impl>(plant, &impl_->search()); }
 
 bool Planner::book(const GrantPtr& grant) {
-  const bool fits = impl_->search().bookings().book(grant);
+  const bool fits = search().bookings().book(grant);
   safe_point();  // only now, since a caller that is unwound releases the grant
   return fits;
 }
 
-void Planner::release(const Grant& grant) { impl_->search().bookings().release(grant); }
+void Planner::book_unchecked(const GrantPtr& grant) {
+  impl_->search().bookings().put_off();
+  impl_->search().bookings().book(grant);
+  safe_point();
+}
+
+void Planner::release(const Grant& grant) {
+  impl_->search().bookings().put_off();
+  impl_->search().bookings().release(grant);
+}
 
 void Planner::prefetch(std::span<const Grant* const> grants) const { impl_->search().bookings().prefetch(grants); }
 
@@ -443,6 +494,7 @@ void Planner::set_open(PartIndex part, bool open) { impl_->search().marks().set(
 void Planner::set_closed_ways(std::span<const Way> ways) { impl_->search().marks().set_closed_ways(ways); }
 
 bool Planner::fits_when_empty(const Spec& spec) {
+  impl_->search().bookings().settle();
   const HostChoices choices = impl_->choices_of_hosts(spec);
   return std::ranges::any_of(choices.sets, [&](const Stretches& stretches) {
     impl_->use_hosts(spec, stretches);
@@ -450,7 +502,10 @@ bool Planner::fits_when_empty(const Spec& spec) {
   });
 }
 
-GrantSearch& Planner::search() { return impl_->search(); }
+GrantSearch& Planner::search() {
+  impl_->search().bookings().settle();
+  return impl_->search();
+}
 
 void Planner::set_attached(AttachedProgramsPtr programs) {
   impl_->search().bookings().set_attached(std::move(programs));
@@ -458,6 +513,7 @@ void Planner::set_attached(AttachedProgramsPtr programs) {
 
 Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
   safe_point(spec.id);
+  impl_->search().bookings().settle();
   // What is added to a chain's grants shares their hops, so it books headers only if they do.
   const auto books = [](const GrantPtr& grant) { return !grant || grant->books_headers; };
   if (spec.attached && !spec.books_headers.value && books(options.twin) &&

@@ -36,7 +36,7 @@ struct PlanOptions {
   bool is_out = false;              // no grant of its spec delivers, so it may have any phase too
   bool may_be_close = false;        // a standby that is too close to its twin is marked so, and not refused
   bool explain = true;              // false: every refusal is a plain no_room, which is much quicker
-  std::int64_t effort_divisor = 1;  // the search for a line gives up so many times sooner
+  std::int64_t effort_divisor = 1;  // the search gives up so many times sooner
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search
@@ -70,6 +70,8 @@ class Planner {
 
   // Books even past the capacity, as happens while two plans race, and says whether the ledger could book it.
   bool book(const GrantPtr& grant);
+  // The same without the answer, which is much quicker across passive switches.
+  void book_unchecked(const GrantPtr& grant);
   void release(const Grant& grant);
   [[nodiscard]] bool is_booked(const Grant& grant) const;
   // Starts fetching from memory what booking or releasing a wave of grants will touch.

@@ -20,7 +20,8 @@ constexpr Micros kFullTrunkUs = 350;
 constexpr Micros kFullServerPortUs = 1'200;
 constexpr Micros kFullSmallClassUs = 20;
 constexpr std::int64_t kFramesInAFullPort = 3;
-// Ports that lead away from the edge nodes mostly carry results, so a small message expects a shorter queue there.
+// A small message expects a trunk's queue on its way to a server, which mostly gets either pictures or loops.
+// Ports that lead away from a server mostly carry results, and have a shorter one.
 constexpr Micros kQuieterWayBack = 3;
 // Bursts that come over one cable come one after another, so a port with few inputs needs less memory. A sender
 // therefore keeps to the trunks of its switch that it uses already, unless others are cheaper by this price.
@@ -108,33 +109,63 @@ std::optional<Obstacle> PortRoom::obstacle_to(const Grant& grant) {
   return levels_->obstacle_to(chain_of(*spec_), flows);
 }
 
-std::optional<Obstacle> PortRoom::obstacle_to(const Spec& spec, std::span<const Stretch> stretches) {
+std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, std::span<const Stretch> stretches) {
+  last_shortage_.reset();
+  for (const Stretch& stretch : stretches) {
+    const auto [known, is_new] = shortages_.try_emplace({stretch.links.begin(), stretch.links.end()});
+    if (is_new) known->second = shortage_on(spec, stretch);
+    if (known->second) return known->second;
+  }
+  return std::nullopt;
+}
+
+void PortRoom::give_up_on(std::span<const Stretch> stretches) {
+  for (const Stretch& stretch : stretches) {
+    if (last_shortage_ && std::ranges::count(stretch.links, last_shortage_->resource) > 0)
+      shortages_[{stretch.links.begin(), stretch.links.end()}] = last_shortage_;
+  }
+}
+
+Shortage PortRoom::shortage_at(ResourceIndex port, const Queues::Fill& fill, std::int64_t rate, Slots period) const {
+  const std::int64_t excess = fill.rate - highest_rate(plant_, port);
+  return {port, rate * period, excess > 0 ? std::max<std::int64_t>(rate - excess, 0) * period : 0};
+}
+
+// It moves no level, so it costs one look at each port.
+std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, const Stretch& stretch) {
+  levels_ = &bookings_.levels();
+  const Levels& levels = *levels_;
+  const NodeIndex sender = stretch.from_device ? stretch.device : stretch.host;
+  // What it has booked from there may be shared.
+  if (std::ranges::count(levels.draws_of(chain_of(spec)), sender, &PortDraw::sender) > 0) return std::nullopt;
   const Micros slot_us = plant_.timing().slot_us;
   Slots time = deadline_slots(plant_, spec);
   for (const Stage& stage : is_line(spec) ? spec.stages : std::span<const Stage>())
     time -= least_wcet_us(stage) / slot_us;
-  std::vector<Flow> flows;
-  for (const Stretch& stretch : stretches) {
-    const Sinks sinks = sinks_of(spec);
-    const auto* sink = std::ranges::find(sinks, stretch.device, &Sink::node);
-    const Message message = stretch.from_device ? sent_by(stretch.device) : sink->from;
-    const PacedMessage paced(paced_bytes(plant_, bytes_of(spec, message), false), full_frame(plant_));
-    const std::int64_t rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us);
-    if (rate >= INT32_MAX) continue;
-    Flow& flow = flows.emplace_back();
-    const NodeIndex sender = stretch.from_device ? stretch.device : stretch.host;
-    flow.first = {.sender = sender,
-                  .message = message,
-                  .queue_class = class_of(plant_.nodes()[stretch.device]),
-                  .frame_bytes = paced.largest_frame(),
-                  .lag_us = send_window_us(plant_, sender),
-                  .counts_frames = !stretch.from_device};
-    flow.own_wait_us = own_wait_us(plant_, stretch.links.front(), rate);
-    for (const ResourceIndex link : stretch.links)
-      flow.legs.push_back(
-          {link, static_cast<std::int32_t>(rate), 0, static_cast<std::int32_t>(longest_crossing_us(plant_, link))});
+  const Sinks sinks = sinks_of(spec);
+  const Message message =
+      stretch.from_device ? sent_by(stretch.device) : std::ranges::find(sinks, stretch.device, &Sink::node)->from;
+  const PacedMessage paced(paced_bytes(plant_, bytes_of(spec, message), false), full_frame(plant_));
+  PortDraw draw{.sender = sender,
+                .message = message,
+                .queue_class = class_of(plant_.nodes()[stretch.device]),
+                .rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us),
+                .frame_bytes = paced.largest_frame(),
+                .lag_us = send_window_us(plant_, sender),
+                .counts_frames = !stretch.from_device};
+  if (draw.rate >= INT32_MAX) return std::nullopt;
+  for (const ResourceIndex link : stretch.links) {
+    draw.port = link;
+    const Queues::Fill fill = levels.within_allowances(link, levels.queues().fill_with(draw, {}));
+    if (!fits(link, fill)) {
+      note_cause(link, fill);
+      return shortage_at(link, fill, draw.rate, spec.period_us / slot_us);
+    }
+    draw.lag_us += level_for(fill.stay_us[draw.queue_class]) - own_wait_us(plant_, link, draw.rate) +
+                   longest_crossing_us(plant_, link);
+    draw.input = link;
   }
-  return bookings_.levels().obstacle_to(chain_of(spec), flows);
+  return std::nullopt;
 }
 
 bool PortRoom::leads_to_edges(ResourceIndex link) const {
@@ -151,10 +182,12 @@ Micros PortRoom::full_level_us(const PortDraw& draw) const {
   };
   const Node& from = plant_.nodes()[plant_.from(draw.port)];
   const Node& to = plant_.nodes()[plant_.to(draw.port)];
-  Micros bursts_us = to.passive || to.kind == NodeKind::device ? kFullTrunkUs : kFullServerPortUs;
+  const bool is_small = draw.frame_bytes < full_frame(plant_);
+  const bool is_to_a_device = to.kind == NodeKind::device;
+  Micros bursts_us = to.passive || is_to_a_device || is_small ? kFullTrunkUs : kFullServerPortUs;
   if (!from.passive) bursts_us = send_window_us(from);
-  if (draw.frame_bytes < full_frame(plant_) && !leads_to_edges(draw.port)) bursts_us /= kQuieterWayBack;
-  if (draw.queue_class == QueueClass::small) bursts_us = kFullSmallClassUs;
+  if (is_small && (!from.passive || !leads_to_edges(draw.port))) bursts_us /= kQuieterWayBack;
+  if (draw.queue_class == QueueClass::small || (is_small && is_to_a_device)) bursts_us = kFullSmallClassUs;
   const std::int64_t frames = plant_.is_hosted(plant_.from(draw.port)) ? 1 : kFramesInAFullPort;
   const Micros us = bursts_us + time_for(other_bytes(plant_, draw.port) + frames * full_frame(plant_));
   return from.passive ? std::min(us, level_for(time_for(port_buffer_bytes(from)))) : us;
@@ -246,6 +279,7 @@ PortRoom::Underway PortRoom::passed(Underway way, ResourceIndex link, std::int64
 
 void PortRoom::forget_causes(const Spec& request) {
   causes_.clear();
+  shortages_.clear();
   request_ = chain_key(request.id);
   last_in_the_way_ = kNoChain;
   told_.reset();

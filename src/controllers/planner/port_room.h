@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/levels.h"
+#include "model/refusal.h"
 #include "planner/bookings.h"
 #include "planner/marks.h"
 
@@ -41,8 +42,12 @@ class PortRoom {
   // What keeps out a grant whose segments have room at each port by itself. Their ports' levels rise together, and
   // raise those after them.
   [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant);
-  // The same for the stretches of a chain that has no grant yet, at rates below which no grant of the spec can go.
-  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Spec& spec, std::span<const Stretch> stretches);
+  // A port on one of the stretches that has no room at a rate below which no grant of the spec can go. Each stretch is
+  // looked at once in a request.
+  [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, std::span<const Stretch> stretches);
+  // After a failed search. If a port on one of its stretches was the last to hold it up, that stretch counts as short
+  // for the rest of the request. Other hosts of the chain's other ends would seldom help.
+  void give_up_on(std::span<const Stretch> stretches);
   // The level that the draw's port is likely to reach when the plant is full.
   [[nodiscard]] Micros full_level_us(const PortDraw& draw) const;
 
@@ -58,12 +63,17 @@ class PortRoom {
   void forget_causes(const Spec& request);
   void note_cause(ResourceIndex port, const Queues::Fill& fill);
   void note_cause(const Obstacle& obstacle);
+  void note_shortage(std::optional<Shortage> shortage) { last_shortage_ = shortage; }
+  // In bytes of one period, for a draw of that rate which would make the port so full.
+  [[nodiscard]] Shortage shortage_at(ResourceIndex port, const Queues::Fill& fill, std::int64_t rate,
+                                     Slots period) const;
   std::optional<std::string> cause_at(ResourceIndex port, bool empty);
   // The chain whose used-up allowance is the cause that was told, or else one that held the request up. kNoChain if
   // there is none, or if the last request was for another chain.
   [[nodiscard]] ChainKey in_the_way_of(const Spec& request) const;
 
  private:
+  [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, const Stretch& stretch);
   void find_shared_pacers(const Spec& spec, SearchFilter filter);
   // The booked draw that this one shares its pacer with, or an empty one.
   [[nodiscard]] PortDraw shared_with(const PortDraw& draw) const;
@@ -83,6 +93,8 @@ class PortRoom {
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
   absl::flat_hash_map<std::pair<ResourceIndex, bool>, Obstacle> causes_;
+  absl::flat_hash_map<std::vector<ResourceIndex>, std::optional<Shortage>> shortages_;  // by a stretch's links
+  std::optional<Shortage> last_shortage_;
   ChainKey request_ = kNoChain;
   ChainKey last_in_the_way_ = kNoChain;
   std::optional<ChainKey> told_;

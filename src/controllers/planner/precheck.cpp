@@ -16,10 +16,11 @@ constexpr std::size_t kLargestIsland = 512;
 Precheck::Precheck(const Topology& topology, CostModel& costs, Effort& effort)
     : topology_(topology), costs_(costs), effort_(effort), seen_(topology.plant().nodes().size()) {}
 
-bool Precheck::rules_out(const Spec& spec) {
+bool Precheck::rules_out(const Spec& spec, bool has_hosts) {
   for (std::size_t layer = 0; layer < spec.stages.size(); ++layer) {
     if (!has_nodes(spec, layer)) return true;
   }
+  if (has_hosts) return false;  // the walk back from the sink does not know that a host forwards
   costs_.open_layer(spec.stages.size());
   return is_cut_off(spec, Way::last_message) || (costs_.any_closed() && is_cut_off(spec, Way::any_open_part));
 }

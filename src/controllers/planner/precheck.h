@@ -15,7 +15,7 @@ class Precheck {
   Precheck(const Topology& topology, CostModel& costs, Effort& effort);
 
   // True only if the chain has no route. The cost model must be open for the spec, and is left at some layer of it.
-  bool rules_out(const Spec& spec);
+  bool rules_out(const Spec& spec, bool has_hosts);
 
  private:
   // What the way back from the sink may use.

@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kInSight = 1100;
 constexpr std::size_t kCompared = 160;
 constexpr int kSecondThoughts = 24;
+// A hosted chain has several sets of hosts to try, and each queue on its ways takes long to price.
+constexpr std::size_t kComparedIfHosted = 48;
+constexpr int kSecondThoughtsIfHosted = 8;
 constexpr int kFarFromHome = 48;
 constexpr float kLeastPenalty = 1e3F;
 
@@ -102,9 +105,8 @@ void Router::add_stretches(const Spec& spec, Route& route) {
   }
 }
 
-// The precheck does not know that a host forwards.
 bool Router::ruled_out() {
-  if (!precheck_outcome_) precheck_outcome_ = stretches_.empty() && precheck_.rules_out(*spec_);
+  if (!precheck_outcome_) precheck_outcome_ = precheck_.rules_out(*spec_, !stretches_.empty());
   return *precheck_outcome_;
 }
 
@@ -182,8 +184,16 @@ void Router::begin_layer(std::size_t layer) {
     if (!last_layer() && is_edge(node)) stay_on_node(start);
     if (last_layer() && (layer > 0 || origin_ != spec_->source || target_ != spec_->sink) && node == target_)
       add_seed(Label(labels_[start]), 0);
-    expand(start);
+    if (may_gain_by_leaving(node)) expand(start);
   }
+}
+
+// Otherwise the search would go through the whole plant to find that out.
+bool Router::may_gain_by_leaving(NodeIndex node) {
+  if (has_only_slots_) return true;
+  if (!last_layer()) return !std::ranges::equal(spec_->stages[layer_].on, std::array{node});
+  const auto can_carry = [&](const Plant::Port& port) { return carry_.has_room(port.in, layer_, std::nullopt); };
+  return !carry_.matters() || std::ranges::any_of(topology_.plant().ports(target_), can_carry);
 }
 
 // Takes switches and bays in the order of their keys. Where compute is dear every switch would come first, so the
@@ -210,7 +220,7 @@ void Router::find_hosts() {
     } else {
       in_sight_ -= size_of(*entry.bay);
     }
-    if (!thorough_ && compared >= kCompared) return;
+    if (!thorough_ && compared >= (stretches_.empty() ? kCompared : kComparedIfHosted)) return;
   }
 }
 
@@ -250,7 +260,9 @@ void Router::find_sink() {
     const Entry entry = pop(switches_);
     const std::uint32_t number = labels_[entry.label].number;
     if (!entry.detours && is_beaten(entry.label)) continue;
-    if (entry.key >= best_key_ || (!thorough_ && !seeds_.empty() && ++thoughts > kSecondThoughts)) return;
+    if (entry.key >= best_key_ || (!thorough_ && !seeds_.empty() &&
+                                   ++thoughts > (stretches_.empty() ? kSecondThoughts : kSecondThoughtsIfHosted)))
+      return;
     if (is_in_vain(++passed)) return;
     const bool is_gate = labels_[entry.label].node == gate;
     if (is_gate && !entry.detours) switches_.clear();
@@ -294,6 +306,7 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   }
   if (!last_layer()) distance = std::max(distance, sink_to_edges_ + topology_.distances_to_edges()[arc.to_number]);
   Visit& visit = visits_[arc.to_number];
+  if (!has_only_slots_ && is_beaten_before_its_queue(from, arc, distance)) return;
   float cost = link_cost(from, arc);
   // A way back through the switches of the way out has fewer parts that can fail, and leaves room for a standby.
   if (layer_ > 0 && visit.passed != round_) cost += costs_.least_link_cost() / 8;
@@ -314,6 +327,18 @@ void Router::reach_switch(LabelIndex from, const Arc& arc) {
   if (!is_passive) return;
   underway_.resize(labels_.size());
   underway_.back().reset();
+}
+
+// A queue's price takes long to work out. Most ways to a switch have lost even without it.
+bool Router::is_beaten_before_its_queue(LabelIndex from, const Arc& arc, float distance) {
+  if (!topology_.plant().is_passive(arc.to)) return false;
+  if (!ways_.allows(from, arc.resource)) return true;
+  PathCost path = labels_[from].path;
+  path.links += costs_.least_link_cost();
+  if (!costs_.add_transit(path, arc.transit)) return true;
+  const float key = costs_.score_before_job(path, distance);
+  if (key == kUnusable || ((last_layer() || !thorough_) && key >= best_key_)) return true;
+  return ways_.would_lose(from, arc.resource, [&](LabelIndex known) { return key >= labels_[known].key; });
 }
 
 void Router::reach_sink(LabelIndex from) {
@@ -517,7 +542,8 @@ std::optional<CarryRoom::Arrival> Router::arrival_at(LabelIndex index) const {
 bool Router::add_any_link(PathCost& path, LabelIndex from, const Arc& arc, float cost) {
   if (!topology_.plant().is_paced(arc.resource)) return costs_.add_link(path, arc, cost);
   path.links += cost;
-  path.fixed += ports_.least_slots(underway_before(from, arc.resource), arc.resource, costs_.paced_bytes());
+  if (!ignores_queues())
+    path.fixed += ports_.least_slots(underway_before(from, arc.resource), arc.resource, costs_.paced_bytes());
   return costs_.add_transit(path, arc.transit);
 }
 
@@ -529,7 +555,7 @@ float Router::full_cost(LabelIndex from, const Arc& arc) {
     return PortRoom::kFullPortCost;
   if (cost == kUnusable || (carry_.matters() && !carry_.has_room(arc.resource, layer_, arrival_at(from))))
     return kUnusable;
-  if (!topology_.plant().is_paced(arc.resource)) return cost;
+  if (!topology_.plant().is_paced(arc.resource) || ignores_queues()) return cost;
   effort_.spend(60);
   const PortRoom::Underway way = underway_before(from, arc.resource);
   // Penalties and fees are far above any price, and stay.

@@ -84,12 +84,14 @@ class Router {
   };
 
   void begin_layer(std::size_t layer);
+  bool may_gain_by_leaving(NodeIndex node);
   void find_hosts();
   void find_sink();
   [[nodiscard]] NodeIndex last_gate() const;
   [[nodiscard]] bool is_beaten(LabelIndex index) const;
   void expand(LabelIndex index);
   void reach_switch(LabelIndex from, const Arc& arc);
+  bool is_beaten_before_its_queue(LabelIndex from, const Arc& arc, float distance);
   void reach_sink(LabelIndex from);
   float least_score(LabelIndex from, const Topology::Bay& bay);
   void queue_bay(LabelIndex from, const Topology::Bay& bay);
@@ -105,6 +107,8 @@ class Router {
 
   [[nodiscard]] bool last_layer() const { return layer_ == spec_->stages.size(); }
   [[nodiscard]] bool is_edge(NodeIndex node) const { return topology_.plant().capacity(node_resource(node)) > 0; }
+  // Such a search asks only what the cables and the trees allow.
+  [[nodiscard]] bool ignores_queues() const { return costs_.aim() == Aim::any && costs_.filter().empty; }
   bool search(Route& route);
   void blame_long_windows();
   bool ruled_out();

@@ -281,9 +281,7 @@ void SegmentFitter::set_services() {
 Placer::Miss SegmentFitter::miss_at(const Block& block) {
   const ResourceIndex port = (*route_)[block.leg].resource;
   room_.note_cause(port, block.fill);
-  const std::int64_t excess = block.fill.rate - highest_rate(plant_, port);
-  const std::int64_t available = excess > 0 ? std::max<std::int64_t>(block.rate - excess, 0) : 0;
-  return {.leg = block.leg, .wait = 1, .shortage = {port, block.rate * period_, available * period_}};
+  return {.leg = block.leg, .wait = 1, .shortage = room_.shortage_at(port, block.fill, block.rate, period_)};
 }
 
 Placer::Miss SegmentFitter::bottleneck() {

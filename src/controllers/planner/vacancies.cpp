@@ -178,6 +178,12 @@ const Bookings::Vacancy& Bookings::borrowed_vacancy(NodeIndex edge) {
   return vacancy;
 }
 
+std::int32_t Bookings::home_period(NodeIndex edge) const {
+  const auto& loads = edges_[topology_.number_of(node_resource(edge))].loads;
+  const auto weight = [](const auto& entry) { return std::pair(entry.second, entry.first); };
+  return loads.empty() ? 0 : std::ranges::max(loads, {}, weight).first;
+}
+
 void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {
   const std::uint32_t number = topology_.number_of(node_resource(edge));
   if (meters_[node_resource(edge)].load == 0) {
@@ -190,9 +196,7 @@ void Bookings::survey(NodeIndex edge, Vacancy& vacancy) {
   }
   vacancy.version = versions_[number];
   vacancy.is_last_choice = reserved(node_resource(edge)) > 0;
-  const auto& loads = edges_[number].loads;
-  const auto weight = [](const auto& entry) { return std::pair(entry.second, entry.first); };
-  vacancy.home_period = loads.empty() ? 0 : std::ranges::max(loads, {}, weight).first;
+  vacancy.home_period = home_period(edge);
   vacancy.longest = vacancy.total = 0;
   for (const Gap& gap : vacancy.gaps) {
     vacancy.longest = std::max(vacancy.longest, gap.length);

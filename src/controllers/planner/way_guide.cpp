@@ -28,15 +28,33 @@ bool WayGuide::is_closed(Label from, ResourceIndex last) const {
   return marks_.is_closed(way_of(plant_, links));
 }
 
-bool WayGuide::keeps(Label label, Label from, ResourceIndex link, Test is_no_better_than, Test beats) {
+WayGuide::Trail WayGuide::trail_after(Label from, ResourceIndex link) const {
   Trail trail{plant_.trees().of(index_of_resource(link)), link, link, from};
   if (plant_.is_passive(plant_.from(link))) {
     trail.best_for &= trails_[from].best_for;
     trail.first = trails_[from].first;
   }
+  return trail;
+}
+
+std::pair<NodeIndex, ResourceIndex> WayGuide::contest_of(const Trail& trail) const {
   const bool is_apart =
       plant_.from(trail.first) == target_ || (heeds_closed_ && marks_.begins_a_closed_way(trail.first));
-  Label& latest = latest_[{plant_.to(link), is_apart ? trail.first : ResourceIndex()}];
+  return {plant_.to(trail.last), is_apart ? trail.first : ResourceIndex()};
+}
+
+bool WayGuide::would_lose(Label from, ResourceIndex link, Test is_no_better_than) const {
+  Trail trail = trail_after(from, link);
+  const auto latest = latest_.find(contest_of(trail));
+  for (Label known = latest == latest_.end() ? 0 : latest->second; known != 0; known = trails_[known].rival) {
+    if (is_no_better_than(known)) trail.best_for &= ~trails_[known].best_for;
+  }
+  return trail.best_for.none();
+}
+
+bool WayGuide::keeps(Label label, Label from, ResourceIndex link, Test is_no_better_than, Test beats) {
+  Trail trail = trail_after(from, link);
+  Label& latest = latest_[contest_of(trail)];
   for (Label known = latest; known != 0; known = trails_[known].rival) {
     TreeSet& theirs = trails_[known].best_for;
     if ((theirs & trail.best_for).none()) continue;

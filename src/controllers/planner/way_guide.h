@@ -29,6 +29,8 @@ class WayGuide {
   // Offers a new label, which such a link has brought to a passive switch, and says whether it is worth keeping. The
   // tests say whether it is no better than a known label, and whether it is better in every respect.
   bool keeps(Label label, Label from, ResourceIndex link, Test is_no_better_than, Test beats);
+  // Whether keeps() would say no. It changes nothing.
+  [[nodiscard]] bool would_lose(Label from, ResourceIndex link, Test is_no_better_than) const;
   // Of a label at a passive switch: whether later ones have beaten it on all its trees.
   [[nodiscard]] bool is_beaten(Label label) const { return trails_[label].best_for.none(); }
 
@@ -42,6 +44,8 @@ class WayGuide {
     Label rival = 0;  // the previous label with which it competes; 0 is the start of the search, and means none
   };
 
+  [[nodiscard]] Trail trail_after(Label from, ResourceIndex link) const;
+  [[nodiscard]] std::pair<NodeIndex, ResourceIndex> contest_of(const Trail& trail) const;
   [[nodiscard]] bool is_closed(Label from, ResourceIndex last) const;
 
   const Plant& plant_;
