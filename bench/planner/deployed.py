@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """How many chains each family of plants holds as its owner would deploy it, against the same with agent switches.
 
-Deployed means passive switches, hosted devices and attached chains, with hosts, trees and classes from `assign`. In
-both forms every agent is declared able to fill its links. The chains come in random order unless a line says otherwise.
+Deployed means passive switches, hosted devices and attached chains, with hosts, trees and classes from `assign`, and
+default settings. No agent could carry a switch's real frames, so the form with agent switches has simulated ones. The
+chains come in random order unless a line says otherwise.
 Each deployed ledger must pass `verify`. Run it from the root of a checkout.
 """
 import argparse
@@ -33,8 +34,8 @@ class Form(NamedTuple):
 
 class Held(NamedTuple):
     chains: int
-    protected: int
-    on_host: int  # protected chains with a stage on a device's host, where their protection is empty
+    protected: int  # without a standby
+    empty: int  # those of them that have no fallback, since their stages run on their devices' hosts
     mean_ms: float
     p99_ms: float
 
@@ -60,30 +61,27 @@ def with_nodes(form: Form, change: Callable[[Json], Json]) -> Form:
 def both_forms(family: str, seed: int, folder: Path) -> tuple[Form, Form]:
     """With agent switches, and deployed."""
     if family in GENERATED:
-        options = [*GENERATED[family], "--attached", "--seconds", "0", "--seed", str(seed)]
+        options = [*GENERATED[family], "--seconds", "0", "--seed", str(seed)]
         run(BIN, "generate", folder / "agents", *options)
-        run(BIN, "generate", folder / "deployed", "--hosted", *options)
+        run(BIN, "generate", folder / "deployed", "--hosted", "--attached", *options)
         return load(folder / "agents"), load(folder / "deployed")
     plants.FAMILIES[family](seed, 1).save(folder / "agents")
-    plant, chains = load(folder / "agents")
-    agents = Form(plant, [chain | {"attached": True} for chain in chains])
+    plant, chains = agents = load(folder / "agents")
     speeds = defaultdict(list)
     for link in plant["links"]:
         for end in "ab":
             speeds[link[end]].append(link["mbps"])
 
-    def carrying(node: Json) -> Json:
-        return node | {"carry_mbps": max(2 * sum(speeds[node["id"]]), 40_000)}
-
     def without_agent(node: Json) -> Json:
         if node["kind"] == "switch":
             return node | {"passive": True} | buffers(Case(family), speeds[node["id"]])
-        return carrying(node) if node["kind"] == "edge" else node
+        return node
 
-    passive = with_nodes(Form(plant | {"small_dscp": 48, "small_pcp": 6}, agents.chains), without_agent)
+    attached = [chain | {"attached": True} for chain in chains]
+    passive = with_nodes(Form(plant | {"small_dscp": 48, "small_pcp": 6}, attached), without_agent)
     files = save(passive, folder / "deployed")
     run(BIN, "assign", *files, "--hosts", 3, "--out", files[0])
-    return with_nodes(agents, carrying), load(folder / "deployed")
+    return agents, load(folder / "deployed")
 
 
 def in_order(form: Form, key: Callable[[Json], float]) -> Form:
@@ -124,20 +122,21 @@ def schedule(form: Form, folder: Path, cycles: int = 0) -> Held:
     (plant, scenario), ledger = save(form, folder), folder / "ledger.json"
     report = json.loads(run(BIN, "schedule", plant, scenario, "--ledger", ledger, "-o", "json"))
     (folder / "report.json").write_text(json.dumps(report))
-    verified = json.loads(run(BIN, "verify", plant, ledger, "-o", "json"))
+    run(BIN, "verify", plant, ledger)
     if cycles:
         run(sys.executable, "-B", "tests/faults/check_ledger.py", plant, ledger)
         played = json.loads(run(BIN, "simulate", plant, ledger, "--cycles", cycles, "--aim", 5 * cycles,
                                 "--threads", 1, "-o", "json"))
         if played["packets"]["dropped"] or played["packets"]["longest_stay"] > 1:
             sys.exit(f"{folder}: a packet was dropped or passed its bound: {played['packets']}")
-    protected = sum("exposed" in status for status in json.loads(ledger.read_text())["chains"])
-    return Held(report["chains"], protected, verified["protected_but_on_host"],
+    protected = [status for status in json.loads(ledger.read_text())["chains"]
+                 if "exposed" in status and not status["spec"].get("standby")]
+    return Held(report["chains"], len(protected), sum(not status.get("fallbacks") for status in protected),
                 report["planning_us"]["mean"] / 1e3, report["planning_us"]["p99"] / 1e3)
 
 
 def describe(name: str, held: Held, whole: Held) -> str:
-    return (f"  {name:12} {held.chains:6} {held.chains / whole.chains:7.1%} {held.on_host:5} of {held.protected:<5}"
+    return (f"  {name:12} {held.chains:6} {held.chains / whole.chains:7.1%} {held.empty:5} of {held.protected:<5}"
             f"{held.mean_ms:8.2f} {held.p99_ms:8.2f}")
 
 
@@ -161,7 +160,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the files in DIR/FAMILY-SEED/FORM")
     args = parser.parse_args()
-    print(f"  {'':12} {'held':>6} {'share':>7} {'on a host':>13} {'mean ms':>8} {'p99 ms':>8}")
+    print(f"  {'':12} {'held':>6} {'share':>7} {'no fallback':>13} {'mean ms':>8} {'p99 ms':>8}")
     with tempfile.TemporaryDirectory(prefix="deployed-") as scratch, ThreadPoolExecutor(args.jobs) as pool:
         for result in [pool.submit(measure, family, seed, (args.keep or Path(scratch)) / f"{family}-{seed}", args)
                        for family in args.families for seed in args.seeds]:

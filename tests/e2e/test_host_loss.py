@@ -14,7 +14,7 @@ def plant(camera_hosts=("edge-1", "edge-2")):
 
 
 def chain(name, on, **fields):
-    return {"id": name, "source": "cam", "sink": "plc", "bytes": 10_000, "deadline_us": 200_000,
+    return {"id": name, "source": "cam", "sink": "plc", "bytes": 100_000, "deadline_us": 200_000,
             "stages": [{"wcet_us": 1_000, "out_bytes": 64, "on": on}], **fields}
 
 
@@ -39,6 +39,11 @@ class HostLoss(harness.TestCase):
         self.assertEqual(run_json("verify", *self.files)["protected_but_on_host"], 1)
         explained = run("explain", "on-host", "--plant", self.files[0], "--ledger", self.files[1])
         self.assertIn(loss["message"], explained.stdout)
+
+    def test_a_thin_stream_computes_off_its_host_and_so_has_a_fallback(self):
+        status = self.schedule(plant(), [CHAINS[0] | {"bytes": 10_000}])["on-host"]
+        self.assertFalse(status["host_loss"]["runs_stage"])
+        self.assertEqual([one["covers"]["nodes"] for one in status["fallbacks"]], [harness.edge_nodes(status)])
 
     def test_a_device_with_one_host_is_promised_no_repair(self):
         statuses = self.schedule(plant(["edge-1"]), [chain("twin", ["edge-3", "edge-4"], standby=True)])

@@ -78,12 +78,7 @@ class Diagnosis {
     filter.ignores_carry = true;
     const GrantPtr grant = ask(spec_, filter).grant;
     const auto overload = grant ? search_.carry().overload_by(*grant, filter.empty) : std::nullopt;
-    if (!overload) return std::nullopt;
-    return Refusal{.reason = alone.grant ? Reason::no_room : Reason::impossible,
-                   .message = (alone.grant ? "there is no room now: " : "even on an empty plant, ") +
-                              search_.carry().describe(*overload),
-                   .part = node_part(overload->node),
-                   .field = overload->bits ? "carry_mbps" : "machine"};
+    return overload ? std::optional(refuse_at_agent(search_, *overload, filter.empty)) : std::nullopt;
   }
 
   // If a port of a segment held the search up. On an empty plant, that settles it only where nothing leads around.
@@ -406,6 +401,14 @@ Refusal diagnose_graph(GrantSearch& search, const Spec& spec, const SearchResult
 }
 
 }  // namespace
+
+Refusal refuse_at_agent(GrantSearch& search, const AgentOverload& overload, bool empty) {
+  return {
+      .reason = empty ? Reason::impossible : Reason::no_room,
+      .message = (empty ? "even on an empty plant, " : "there is no room now: ") + search.carry().describe(overload),
+      .part = node_part(overload.node),
+      .field = overload.bits ? "carry_mbps" : "machine"};
+}
 
 std::optional<Refusal> refuse_at_port(GrantSearch& search, const Shortage& shortage, bool empty) {
   const std::optional<std::string> cause = search.ports().cause_at(shortage.resource, empty);

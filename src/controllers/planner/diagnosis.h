@@ -15,6 +15,7 @@ inline constexpr Micros kLongestOfferUs = 100 * kSecond;
 // if it were healthy too. Its best_deadline_us is only a guess, for the caller to confirm.
 Refusal diagnose(GrantSearch& search, const Spec& spec, const SearchResult& failure, Detail detail);
 
+Refusal refuse_at_agent(GrantSearch& search, const AgentOverload& overload, bool empty);
 // Nothing unless this request has noted why that port had no room.
 std::optional<Refusal> refuse_at_port(GrantSearch& search, const Shortage& shortage, bool empty);
 

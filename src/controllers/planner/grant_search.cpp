@@ -344,7 +344,10 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   }
   bind_to_chain(grant, spec);
   if (!has_memory(grant)) return false;
-  if (carry().matters() && bookings_.borrowing() == nullptr && carry().overload_by(grant, filter.empty)) {
+  const bool is_carried = carry().matters() && bookings_.borrowing() == nullptr;
+  if (const auto overload = is_carried ? carry().overload_by(grant, filter.empty) : std::nullopt) {
+    // No route leads around a host.
+    result.full_stretches += std::ranges::count(stretches(), overload->node, &Stretch::host) > 0 ? 1 : 0;
     carry().expect_work_of(grant);
     return false;
   }

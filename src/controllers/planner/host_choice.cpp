@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "analysis/proof.h"
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/levels.h"
@@ -13,11 +14,13 @@
 namespace hollowmere::planner {
 namespace {
 
-// Costs are in links. A closed way is still a way, so that a refusal can name the part at fault.
+// Costs are in links.
 constexpr double kClosedCost = 1e6;
 constexpr double kPriceWeight = 20;
 constexpr double kMemoryWeight = 10;
+constexpr double kAgentWeight = 5;
 constexpr double kMixingCost = 3;
+constexpr double kSecondHostCost = 2;
 // Of all combinations together. Each costs a whole search, which takes the longer the more ends a graph has.
 constexpr std::size_t kMostStretchesToTry = 64;
 
@@ -35,21 +38,35 @@ double cost_of_mixing(const Plant& plant, const Bookings& bookings, const Spec& 
   return home > 0 && std::max(home, own) % std::min(home, own) == 0 ? kMixingCost / 2 : kMixingCost;
 }
 
+double cost_of_agent(const Bookings& bookings, NodeIndex host) {
+  const AgentUse use = bookings.occupancy().agent_loads().use_at(host, bookings.attached().machines);
+  return kAgentWeight * price_of_queue(static_cast<float>(use.share));
+}
+
+// A closed way is still a way, so that a refusal can name the part at fault.
+double cost_of(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
+               const Stretch& stretch) {
+  const Plant& plant = topology.plant();
+  const Queues& queues = bookings.occupancy().levels().queues();
+  double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
+  if (stretch.from_device && !spec.stages.empty()) cost += cost_of_mixing(plant, bookings, spec, stretch.host);
+  if (spec.attached) cost += cost_of_agent(bookings, stretch.host);
+  for (const ResourceIndex link : stretch.links) {
+    cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price +
+            kMemoryWeight * price_of_queue(memory_used(plant, link, queues.fill(link)));
+  }
+  return cost;
+}
+
 // The cheapest way to each of the device's hosts, and any that is faster than the cheaper ones. The cheapest first.
 Stretches ways_to_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
                         NodeIndex device, bool from_device) {
   const Plant& plant = topology.plant();
-  const Queues& queues = bookings.occupancy().levels().queues();
   std::vector<std::pair<double, Stretch>> priced;
   for (const NodeIndex host : plant.nodes()[device].hosts) {
     for (const Way& way : bookable_ways(plant, device, host, spec.attached)) {
       Stretch stretch{device, host, from_device, links_of(plant, from_device ? way : reversed(way))};
-      double cost = is_closed(plant, marks, stretch) ? kClosedCost : 0;
-      if (from_device && !spec.stages.empty()) cost += cost_of_mixing(plant, bookings, spec, host);
-      for (const ResourceIndex link : stretch.links) {
-        cost += 1 + kPriceWeight * bookings.traffic(topology.number_of(link)).price +
-                kMemoryWeight * price_of_queue(memory_used(plant, link, queues.fill(link)));
-      }
+      const double cost = cost_of(topology, bookings, marks, spec, stretch);
       priced.emplace_back(cost, std::move(stretch));
     }
   }
@@ -119,6 +136,27 @@ bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch) {
   });
 }
 
+std::optional<AgentOverload> overloaded_host(const Plant& plant, const Bookings& bookings, const Spec& spec,
+                                             const Stretches& stretches) {
+  if (!spec.attached || !bookings.booked_for(chain_key(spec.id)).empty()) return std::nullopt;
+  const Machines& machines = bookings.attached().machines;
+  for (const Stretch& stretch : stretches) {
+    AgentWork work = bookings.occupancy().agent_loads().work_at(stretch.host, machines);
+    work.add(work_of_turn(spec.period_us));
+    // The nodes of one process share memory.
+    const Machines::Entry* agent = machines.find(stretch.host);
+    if (is_line(spec) && !spec.stages.empty() && (agent == nullptr || !agent->is_shared)) {
+      const Stage& stage = stretch.from_device ? spec.stages.front() : spec.stages.back();
+      const std::int64_t bytes = stretch.from_device ? spec.bytes : stage.out_bytes;
+      if (spec.standby || !analysis::may_run(plant, stage, stretch.host))
+        work.add(work_of_message(plant.layout().packets, bytes, spec.period_us, stretch.from_device));
+    }
+    if (const AgentUse use = use_of(machines.of(stretch.host), work); !use.fits())
+      return AgentOverload{.node = stretch.host, .use = use};
+  }
+  return std::nullopt;
+}
+
 HostChoices choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
                              std::span<const PartIndex> was_on) {
   const Plant& plant = topology.plant();
@@ -151,7 +189,21 @@ HostChoices choices_of_hosts(const Topology& topology, const Bookings& bookings,
   };
   for (const Source& source : senders_of(spec)) add(source.node, true);
   for (const Sink& sink : sinks_of(spec)) add(sink.node, false);
-  return combine(by_end);
+  HostChoices choices = combine(by_end);
+  if (!spec.attached || !bookings.booked_for(chain_key(spec.id)).empty()) return choices;
+  // Ends on one host spare both agents a message in each period.
+  const auto cost_of_set = [&](const Stretches& set) {
+    double cost = 0;
+    for (const Stretch& stretch : set) {
+      cost += cost_of(topology, bookings, marks, spec, stretch);
+      if (stretch.host != set.front().host)
+        cost += kSecondHostCost + cost_of_agent(bookings, stretch.host) + cost_of_agent(bookings, set.front().host);
+    }
+    return cost;
+  };
+  const auto best = std::ranges::min_element(choices.sets, {}, cost_of_set);
+  std::rotate(choices.sets.begin(), best, best + 1);
+  return choices;
 }
 
 }  // namespace hollowmere::planner

@@ -3,6 +3,7 @@
 // A hosted device has one host and one way there, for all of a chain's grants and fallbacks. So those are chosen before
 // anything else is planned.
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,11 @@ struct HostChoices {
 // `was_on` and no open one has it.
 HostChoices choices_of_hosts(const Topology& topology, const Bookings& bookings, const Marks& marks, const Spec& spec,
                              std::span<const PartIndex> was_on = {});
+
+// A host that lacks the processor time for the least that a new chain adds there: its device's turn, and a message if
+// the stage beside that device cannot run on the host.
+std::optional<AgentOverload> overloaded_host(const Plant& plant, const Bookings& bookings, const Spec& spec,
+                                             const Stretches& stretches);
 
 // Whether any part of it is failed, doubted or cordoned.
 bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch);

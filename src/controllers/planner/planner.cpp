@@ -148,13 +148,19 @@ class Planner::Impl {
     return std::move(best).value_or(Refusal{});
   }
 
+  // It takes no search to tell.
+  bool is_full(const Spec& spec, const Stretches& stretches) {
+    return search_.ports().shortage_on(spec, stretches) ||
+           overloaded_host(*plant_, search_.bookings(), spec, stretches);
+  }
+
   // Without explaining. A graph that may go without some of its ends needs no room on their stretches.
   std::optional<Grants> try_each(const Spec& spec, PlanOptions options, const HostChoices& choices) {
     options.explain = false;
     if (choices.sets.size() > 1 && is_line(spec) && lacks_lanes_beside_others(search_, spec, 1)) return std::nullopt;
     for (const Stretches& stretches : choices.sets) {
       if (search_.effort().is_over_budget()) break;
-      if (options.may_lack.empty() && search_.ports().shortage_on(spec, stretches)) continue;
+      if (options.may_lack.empty() && is_full(spec, stretches)) continue;
       use_hosts(spec, stretches);
       Plan plan = plan_with_hosts(spec, options);
       if (auto* grants = std::get_if<Grants>(&plan)) return std::move(*grants);
@@ -166,11 +172,15 @@ class Planner::Impl {
   // The usual refusal on a full plant, which takes one search to confirm.
   std::optional<Refusal> refuse_for_stretches(const Spec& spec, const PlanOptions& options,
                                               const HostChoices& choices) {
-    const auto is_short = [&](const Stretches& set) { return search_.ports().shortage_on(spec, set).has_value(); };
+    const auto is_short = [&](const Stretches& set) { return is_full(spec, set); };
     if (!has_many_devices_ || !is_whole(options) || !std::ranges::all_of(choices.sets, is_short)) return std::nullopt;
     use_hosts(spec, choices.sets.front());
     if (!fits_when_empty(spec)) return std::nullopt;
-    return refuse_at_port(search_, *search_.ports().shortage_on(spec, choices.sets.front()), false);
+    if (const std::optional<Shortage> shortage = search_.ports().shortage_on(spec, choices.sets.front()))
+      return refuse_at_port(search_, *shortage, false);
+    const std::optional<AgentOverload> overload =
+        overloaded_host(*plant_, search_.bookings(), spec, choices.sets.front());
+    return overload ? std::optional(refuse_at_agent(search_, *overload, false)) : std::nullopt;
   }
 
   // Across passive switches, searches multiply: for each set of hosts, each branch, each first grant and each fallback.
@@ -196,7 +206,7 @@ class Planner::Impl {
     for (const Stretches& stretches : choices.sets) {
       const NodeIndex host = host_of(stretches, spec.source, true);
       if (std::ranges::count(tried, host) > 0 || !analysis::may_run(*plant_, spec.stages.front(), host)) continue;
-      if (search_.ports().shortage_on(spec, stretches)) continue;
+      if (is_full(spec, stretches)) continue;
       tried.push_back(host);
       pinned.stages.front().on = {host};
       use_hosts(pinned, stretches);

@@ -39,6 +39,7 @@ constexpr double kMostSpared = 0.4;
 constexpr std::int32_t kLeastSurvivalSteps = 4;
 constexpr std::int32_t kSurvivalSteps = 16;
 constexpr int kMostLaterStarts = 8;
+constexpr std::int64_t kThinStreamsInACard = 100;
 // For one first grant's trial bookings that fail. Past it, a way is tried only at its latest and its earliest start.
 constexpr std::int64_t kMostWastedSteps = 1 << 23;
 
@@ -382,13 +383,15 @@ std::optional<Grants> plan_in_other_phases(GrantSearch& search, const Spec& spec
 
 // The first grant leaves `spared_us` of the deadline for its fallbacks to start late. It can stand in the way of
 // its own protection, and then the next one keeps off the part that was not survived.
-Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, SearchFilter filter, Detail detail) {
+Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, const Parts& jobless, SearchFilter filter,
+                  Detail detail) {
   const Spec sooner = sooner_by(spec, spared_us);
   std::optional<Refusal> refusal;
   Parts penalized;
   for (int round = 0; round < kMostFirstGrants; ++round) {
     Plan first = [&] {
       const Marking marking(search.marks(), with_zones_as_nodes(search.plant(), penalized), kPenalized);
+      const Marking off_limits(search.marks(), jobless, kNoJobs);
       return plan_first(search, sooner, filter, round == 0 ? detail : Detail::none);
     }();
     if (std::holds_alternative<Refusal>(first) && !refusal) return first;
@@ -400,7 +403,7 @@ Plan plan_sparing(GrantSearch& search, const Spec& spec, Micros spared_us, Searc
     if (spec.standby || std::ranges::count(penalized, *unsurvived) > 0) break;
     penalized.push_back(*unsurvived);
   }
-  if (is_zone_part(*refusal->part)) {
+  if (is_zone_part(*refusal->part) && jobless.empty()) {
     filter.wants_offer = false;
     if (auto grants = plan_in_other_phases(search, spec, sooner, *refusal->part, filter)) return std::move(*grants);
   }
@@ -447,6 +450,52 @@ Micros survival_step_us(const Spec& spec) {
                   std::max<Micros>(1, kLeastSurvivalSteps * period_us / spec.deadline_us));
 }
 
+// The steps towards a survival time do not depend on it, so a request for the one on offer takes the same steps.
+// The first grant runs no stage on the `jobless` nodes.
+Plan plan_in_steps(GrantSearch& search, const Spec& spec, const Parts& jobless, SearchFilter filter, Detail detail) {
+  Micros spared_us = spec.standby ? 0 : Micros{periods_to_spare(spec)} * longest_period_us(spec);
+  Plan plan = plan_sparing(search, spec, spared_us, jobless, filter, spared_us == 0 ? detail : Detail::none);
+  if (std::holds_alternative<Refusal>(plan) && spared_us > 0)
+    plan = plan_sparing(search, spec, spared_us = 0, jobless, filter, detail);
+  // A frame that leaves its source late may have no time for a fallback's longer way.
+  if (std::holds_alternative<Refusal>(plan) && has_state(spec)) {
+    filter.sends_at_release = true;
+    plan = plan_sparing(search, spec, 0, jobless, filter, detail);
+  }
+  Spec aiming = spec;
+  aiming.survival_us = wanted_gap_us(spec);
+  if (!aiming.survival_us) return plan;
+  std::optional<std::pair<Exposure, Grants>> best;
+  while (const Grants* grants = std::get_if<Grants>(&plan)) {
+    Exposure exposure = exposure_with(search.plant(), aiming, *grants);
+    if (exposure.missing.empty()) return with_slowest_tick(search.plant(), spec, *grants, *aiming.survival_us);
+    if (!best || exposure.gap_us < best->first.gap_us) best.emplace(std::move(exposure), *grants);
+    // A gap that is only wished for is worth only a few tries.
+    spared_us += std::max(survival_step_us(spec), spec.survival_us ? 0 : spared_us);
+    if (spared_us >= spec.deadline_us || has_state(spec)) break;
+    plan = plan_sparing(search, aiming, spared_us, jobless, filter, Detail::none);
+  }
+  if (!best) return plan;
+  if (spec.survival_us) return too_long_a_gap(search.plant(), best->first);
+  return with_slowest_tick(search.plant(), spec, best->second, best->first.gap_us);
+}
+
+// A stage on a device's host gets no fallback, since no way leads around that host. Elsewhere it gets one, which also
+// takes over when its program fails. But then every frame is sent on, so that is only for thin streams.
+Parts hosts_to_leave(GrantSearch& search, const Spec& spec) {
+  const Plant& plant = search.plant();
+  Parts hosts;
+  for (const Stretch& stretch : search.stretches()) {
+    hosts.push_back(node_part(stretch.host));
+    if (!stretch.from_device) continue;
+    const Slots time = std::min(spec.period_us, spec.deadline_us) / plant.timing().slot_us;
+    if (bytes_of(spec, sent_by(stretch.device)) * kThinStreamsInACard > time * plant.capacity(stretch.links.back()))
+      return {};
+  }
+  sort_and_drop_repeats(hosts);
+  return spec.standby ? Parts() : hosts;
+}
+
 }  // namespace
 
 Grants with_unavoidable(GrantSearch& search, const Spec& spec, const Grants& grants) {
@@ -480,33 +529,17 @@ Plan plan_protection(GrantSearch& search, const Spec& spec, std::span<const Gran
   return too_long_a_gap(search.plant(), exposure);
 }
 
-// The steps towards a survival time do not depend on it, so a request for the one on offer takes the same steps.
 Plan plan_protected(GrantSearch& search, const Spec& spec, SearchFilter filter, Detail detail) {
-  Micros spared_us = spec.standby ? 0 : Micros{periods_to_spare(spec)} * longest_period_us(spec);
-  Plan plan = plan_sparing(search, spec, spared_us, filter, spared_us == 0 ? detail : Detail::none);
-  if (std::holds_alternative<Refusal>(plan) && spared_us > 0)
-    plan = plan_sparing(search, spec, spared_us = 0, filter, detail);
-  // A frame that leaves its source late may have no time for a fallback's longer way.
-  if (std::holds_alternative<Refusal>(plan) && has_state(spec)) {
-    filter.sends_at_release = true;
-    plan = plan_sparing(search, spec, 0, filter, detail);
+  if (const Parts hosts = hosts_to_leave(search, spec); !hosts.empty()) {
+    search.allow_effort(spec);
+    const Budget budget(search.effort(), search.effort().left());
+    SearchFilter quick = filter;
+    quick.wants_offer = false;
+    quick.gives_up_early = true;
+    if (Plan plan = plan_in_steps(search, spec, hosts, quick, Detail::none); std::holds_alternative<Grants>(plan))
+      return plan;
   }
-  Spec aiming = spec;
-  aiming.survival_us = wanted_gap_us(spec);
-  if (!aiming.survival_us) return plan;
-  std::optional<std::pair<Exposure, Grants>> best;
-  while (const Grants* grants = std::get_if<Grants>(&plan)) {
-    Exposure exposure = exposure_with(search.plant(), aiming, *grants);
-    if (exposure.missing.empty()) return with_slowest_tick(search.plant(), spec, *grants, *aiming.survival_us);
-    if (!best || exposure.gap_us < best->first.gap_us) best.emplace(std::move(exposure), *grants);
-    // A gap that is only wished for is worth only a few tries.
-    spared_us += std::max(survival_step_us(spec), spec.survival_us ? 0 : spared_us);
-    if (spared_us >= spec.deadline_us || has_state(spec)) break;
-    plan = plan_sparing(search, aiming, spared_us, filter, Detail::none);
-  }
-  if (!best) return plan;
-  if (spec.survival_us) return too_long_a_gap(search.plant(), best->first);
-  return with_slowest_tick(search.plant(), spec, best->second, best->first.gap_us);
+  return plan_in_steps(search, spec, {}, filter, detail);
 }
 
 }  // namespace hollowmere::planner
