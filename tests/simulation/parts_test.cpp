@@ -249,6 +249,51 @@ TEST_P(TriggeredLine, DrainsAndChangesLoseNoPart) {
   }
 }
 
+TEST(TriggeredGraph, EachSinkHearsOfEachPartAlsoAfterAJoin) {
+  PartLine plant(Wiring::agent_switches);
+  Spec& spec = plant.spec;
+  spec.stages.resize(3, spec.stages.front());
+  spec.stages[1].from = {sent_by(spec.source)};
+  spec.stages[2].from = {made_by(0), made_by(1)};
+  spec.other_sinks = {{.node = plc_of(1), .from = made_by(0), .deadline_us = 100'000}};
+  plant.admit(spec);
+  plant.expect_results_for(2 * kSecond);
+  ASSERT_EQ(plant.log().heard.size(), 2);
+  for (const auto& [sink, words] : plant.log().heard) {
+    EXPECT_EQ(words.size(), plant.log().pushed.size());
+    EXPECT_THAT(words, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::none)));
+  }
+}
+
+TEST(TriggeredCamera, AStandbyOrAFallbackCarriesItsPartsWhileNoControllerRuns) {
+  for (const bool is_standby : {true, false}) {
+    PartLine plant(Wiring::agent_switches);
+    plant.spec.standby = is_standby;
+    plant.spec.protection = is_standby ? Protection::none : Protection::edge;
+    plant.admit(plant.spec);
+    plant.expect_results_for(kSecond);
+    const NodeIndex node = plant.stages_node();
+    for (const Member member : {0, 1, 2}) plant.controllers.group.crash(member);
+    plant.breakdowns.inflict(Kind::kill, node);
+    is_standby ? plant.expect_results_for(200 * kMillisecond) : plant.run_parts(200 * kMillisecond);
+    plant.expect_results_for(2 * kSecond);
+    EXPECT_EQ(plant.untold(), 0);
+  }
+}
+
+TEST_P(TriggeredLine, AChainChangesFromAPeriodToATriggerAndToAnotherStandingPeriod) {
+  PartLine plant(GetParam());
+  plant.admit(plant.line("c", "m"));
+  plant.spec.sink = plc_of(0);
+  for (const std::int32_t period_us : {20'000, 10'000, 20'000}) {
+    plant.spec.period_us = period_us;
+    const ChangeId change = plant.put(plant.spec).changes.at(0);
+    if (plant.log().pushed.empty()) plant.run(500 * kMillisecond);
+    plant.expect_results_for(2 * kSecond);
+    EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+  }
+}
+
 void suffer_faults(Wiring wiring, std::uint64_t seed) {
   SCOPED_TRACE(seed);
   PartLine plant(wiring, seed);
