@@ -2,8 +2,7 @@
 """What pacing costs a server that takes in many streams across a passive switch, and sends each of them on.
 
 Run it from a checkout's root, on a quiet machine. It gives the share of a core that the server's carrier and wire
-threads take. On loopback that includes the kernel's work of delivering what the server sends. The first two loads just
-fit the default carry_mbps, and the others are two to four times as much."""
+threads take. On loopback that includes the kernel's work of delivering what the server sends. The agents may be overbooked."""
 import argparse
 import collections
 import json
@@ -40,7 +39,7 @@ for name in sys.argv[2:]:
 
 def plant(mtu: int) -> dict[str, object]:
     hosts = {"cam": {"kind": "device"}, "plc": {"kind": "device"}, "server": {"kind": "edge"}}
-    nodes: list[dict[str, object]] = [{"id": name, **kind, "jitter": "host", "carry_mbps": 100_000}
+    nodes: list[dict[str, object]] = [{"id": name, **kind, "jitter": "host"}
                                       for name, kind in hosts.items()]
     nodes[-1]["lanes"] = 2
     nodes.append({"id": "switch", "kind": "switch", "passive": True, "buffer_bytes": 32_000_000})
@@ -78,7 +77,8 @@ def await_programs(count: int, env: dict[str, str]) -> None:
 
 
 def trial(streams: int, mbps: int, mtu: int, seconds: float, folder: Path) -> str:
-    env = dict(os.environ, HOLLOWMERE_DIR=str(folder / "cluster"), PYTHONPATH=str(Path("sdk").resolve()))
+    env = dict(os.environ, HOLLOWMERE_OVERBOOK="1000", HOLLOWMERE_DIR=str(folder / "cluster"),
+               PYTHONPATH=str(Path("sdk").resolve()))
     size, names = mbps * PERIOD_US // 8, [f"c{number}" for number in range(streams)]
     chains = [{"id": name, "attached": True, "source": "cam", "sink": "plc", "deadline_us": 4 * PERIOD_US,
                "bytes": size, "stages": [{"program": "ends", "wcet_us": 1000, "out_bytes": size}]} for name in names]

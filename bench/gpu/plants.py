@@ -56,7 +56,6 @@ class Plan(NamedTuple):
                 for name, model in cameras_of(self.case, self.units).items()]
 
     def write_plant(self, folder: str) -> Path:
-        """`carry_mbps` is out of the way, so that a trial shows what the agents can carry."""
         devices = ["plc", *cameras_of(self.case, self.units)]
         nodes: list[dict[str, Any]] = [{"id": name, "kind": "device"} for name in devices]
         nodes += [{"id": "switch", "kind": "switch"}, {"id": "edge", "kind": "edge", "lanes": 1, "jitter": "node"}]
@@ -66,7 +65,7 @@ class Plan(NamedTuple):
         path.write_text(json.dumps({
             "name": "gpu", "cycle_us": math.lcm(*(model.period_us for model in self.case)), "slot_us": 50,
             "jitter": {name: {"table": [[limit, 0]]} for name, limit in self.jitter_us.items()},
-            "nodes": [{**node, "carry_mbps": 10**6} for node in nodes], "links": links}))
+            "nodes": nodes, "links": links}))
         return path
 
     def is_refused(self) -> bool:

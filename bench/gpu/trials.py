@@ -103,6 +103,7 @@ class Rig:
             command("apply", "-f", "-", "--no-wait", given=plan.chains())
 
         with tempfile.TemporaryDirectory(dir=self.folder) as folder:
+            os.environ["HOLLOWMERE_OVERBOOK"] = "1000"  # so that a trial shows what the agents can carry
             cluster = os.environ["HOLLOWMERE_DIR"] = f"{folder}/cluster"
             command("up", plan.write_plant(folder), "--dir", cluster, "--controllers", 1)
             try:

@@ -68,7 +68,7 @@ const Registration kGenerate({
      {"--storm", "Add silent failures: a node, 8 nodes and the leader, a switch, a whole area", Option::flag},
      {"--passive", "Make the switches ordinary ones, which run no agent", Option::flag},
      {"--hosted", "As --passive, and give each device three hosts, a tree and a class as `assign` does", Option::flag},
-     {"--attached", "Let the chains carry real frames, and declare that agents can fill their links", Option::flag},
+     {"--attached", "Let the chains carry real frames", Option::flag},
      {"--seed", "The same seed gives the same files", Option::optional, "1"}},
     generate,
 });

@@ -148,6 +148,44 @@ TEST_F(Overload, StallsOfTheHostShedNobody) {
   EXPECT_THAT(carriers.reported.sheddings, IsEmpty());
 }
 
+// N2344
+TEST(Shedding, AChainThatNeverLeavesItsAgentIsShedBeforeItsSourcesTurn) {
+  Works works(true);
+  works.admit(attached({.id = 1, .generation = 1, .chain = "high", .priority = 7}));
+  works.admit(attached({.id = 2, .generation = 2, .chain = "low", .release_us = 4'000, .priority = 2}));
+  for (Micros late_us = 200; late_us < 100 * kMillisecond; late_us += 200) {
+    works.rig.run(200);
+    works.carriers.core_at(kEdge1).on_parcel("", "", works.rig.now(), late_us);
+    works.carriers.core_at(kEdge1).on_overflow(works.rig.now());
+  }
+  works.carriers.calls.clear();
+  works.carriers.heard.clear();
+  works.rig.run(10 * kPeriod);
+  EXPECT_THAT(works.misses("high"), IsEmpty());
+  EXPECT_THAT(works.misses("low"), ElementsAre(testing::Pair(Cause::late, 10)));
+  EXPECT_EQ(std::ranges::count(works.carriers.calls, "low", &Carriers::Called::chain), 0);
+}
+
+TEST(Shedding, MissedBookingsShedNobodyUntilAFrameIsLost) {
+  for (const bool loses_one : {false, true}) {
+    carrier::Report report;
+    carrier::Shedder shedder(report);
+    for (const char* chain : {"a", "b"}) {
+      dataplane::Flow flow;
+      flow.holding = attached({.chain = chain}).install(0).holding;
+      flow.period_us = kPeriod;
+      flow.places.emplace_back().message = sent_by(kCam);
+      shedder.sheds(flow, 0, 0);
+    }
+    for (Micros now = 0; now < 100 * kMillisecond; now += 100) {
+      shedder.note_lateness(carrier::Shedder::timers, now / 2, now);
+      shedder.note_lapse(carrier::Shedder::timers, now);
+      if (loses_one && now == 10 * kMillisecond) shedder.note_loss(carrier::Shedder::timers, now);
+    }
+    EXPECT_EQ(report.sheddings.size(), loses_one ? 1 : 0);
+  }
+}
+
 // Two inlets take turns on a wire thread. One is kept up with, and the other's parcels wait ever longer.
 TEST(Shedding, AnInletThatFallsBehindIsAnOverloadUnlessItsThreadHasBeenStalled) {
   for (const bool is_stalled : {false, true}) {

@@ -52,6 +52,22 @@ TEST(LoopGuard, RaisesALoopThatStarvesForAWhile) {
   });
 }
 
+TEST(LoopGuard, PutsOneLateRoundAheadOfTheFramesButNoTable) {
+  as_a_loop([](LoopGuard& guard) {
+    guard.expect_round(kMillisecond);
+    guard.look(2 * kMillisecond);
+    EXPECT_FALSE(is_real_time());
+    guard.look(3 * kMillisecond);
+    EXPECT_TRUE(is_real_time());
+    guard.expect_round(3 * kMillisecond);
+    guard.look(6 * kMillisecond);
+    EXPECT_FALSE(is_real_time()) << "the frames have their turn between two such rounds";
+    guard.expect_round(kNever);
+    guard.look(15 * kMillisecond);
+    EXPECT_FALSE(is_real_time());
+  });
+}
+
 TEST(LoopGuard, LeavesALoopOrdinaryThatHasMoreThanAFifthOfACore) {
   as_a_loop([](LoopGuard& guard) {
     guard.look(22 * kMillisecond);

@@ -30,6 +30,7 @@ namespace {
 
 constexpr Micros kComplainEvery = 10 * kSecond;
 constexpr Micros kLongestRead = micros(timers::kSwitchMargin) / 4;  // a keep-alive may be waiting to be sent
+constexpr std::size_t kQuickFrameBytes = 4 << 10;                   // of a controller; a longer one may be a table
 constexpr Micros kLongestInjectedDelay = 10 * kSecond;  // all that a link carries meanwhile is kept in memory
 
 // Agents on one machine then share timer interrupts, and find the kernel's code still in the cache.
@@ -103,7 +104,9 @@ class AgentProcess {
       }
       carry_out(std::move(output));
       socket_.wake_on_datagram(agent_.listens());
-      loop_.turn(is_read ? agent_.next_poll() : now);
+      const Micros due = is_read ? agent_.next_poll() : now;
+      carrier_.expect_round(due);
+      loop_.turn(due);
     }
     log(Level::info, "agent_stopped", counters());
     return false;
@@ -126,6 +129,7 @@ class AgentProcess {
   // A frame can hold tens of thousands of grants, so reading it takes turns with the chains' frames.
   void hear_controller(std::uint32_t controller, std::string_view frame) {
     address_.note_controller_heard();
+    if (frame.size() > kQuickFrameBytes) carrier_.expect_round(kNever);
     agent_.set_slew(slew_.read());
     // It may be asked for its counts.
     hear_carrier(monotonic_now());

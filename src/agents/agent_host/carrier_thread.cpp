@@ -21,6 +21,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/machine.h"
+#include "model/machine.h"
 #include "model/timers.h"
 
 namespace hollowmere::agent_host {
@@ -40,9 +41,7 @@ constexpr Micros kTimeToWake = 500;
 // a stall.
 constexpr Micros kWorkBetweenRests = kMillisecond;
 constexpr Micros kRest = carrier::kLongestRound / 2;
-constexpr int kRealTimePriority = 20;        // below the kernel's interrupt threads
-constexpr std::size_t kMostCopiers = 4;      // which copy about as fast as memory can
-constexpr std::size_t kMostWireThreads = 8;  // which take in more than a card of 100 Gbit/s brings
+constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
 bool ask_for_exact_timers() {
@@ -272,8 +271,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
         const carrier::Settings& settings, attachment::Settings programs, const std::filesystem::path& data_dir)
       : socket_(socket), keys_(keys), contact_(std::move(contact)), settings_(settings), watcher_(loop.context()) {
     if (programs.socket.empty()) return;
-    // The other cores stay free for the programs.
-    programs.copiers = std::clamp<std::size_t>(usable_cores() / 3, 1, kMostCopiers);
+    programs.copiers = cores_.copiers();
     programs_.emplace(programs);
     states_.emplace(std::filesystem::absolute(programs.socket).parent_path(), data_dir);
   }
@@ -294,6 +292,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     eventfd_write(mailbox_->bell.get(), 1);
     thread_.join();
     mailbox_->loop.stand_down();
+    mailbox_->loop.expect_round(kNever);
     socket_.close();
   }
 
@@ -319,6 +318,10 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mailbox_->mutex);
     if (mailbox_->failure) std::rethrow_exception(mailbox_->failure);
     return std::exchange(mailbox_->report, std::nullopt);
+  }
+
+  void expect_round(Micros due) {
+    if (mailbox_) mailbox_->loop.expect_round(due);
   }
 
  private:
@@ -352,11 +355,9 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
 
   void run() try {
     pthread_setname_np(pthread_self(), "carrier");
-    // One core stays free for the keep-alives and the timers, however much comes in.
-    socket_.open(keys_, contact_, std::min(usable_cores() - 1, kMostWireThreads),
-                 [this](const attachment::Program& program, std::size_t size) {
-                   return programs_ ? programs_->buffer_for(program, size) : attachment::Buffer(size);
-                 });
+    socket_.open(keys_, contact_, cores_.wire_threads(), [this](const attachment::Program& program, std::size_t size) {
+      return programs_ ? programs_->buffer_for(program, size) : attachment::Buffer(size);
+    });
     log(Level::info, "carrier_started", {{"real_time_priority", ask_for_exact_timers()}});
     Runner(settings_, *mailbox_, socket_, programs_ ? &*programs_ : nullptr, states_ ? &*states_ : nullptr).run();
   } catch (const std::exception&) {
@@ -368,6 +369,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   net::KeyPair& keys_;
   std::string contact_;
   carrier::Settings settings_;
+  Machine cores_{.millicores = static_cast<std::int32_t>(1'000 * usable_cores())};
   std::optional<Attachments> programs_;
   std::optional<StateFiles> states_;
   boost::asio::posix::stream_descriptor watcher_;
@@ -390,5 +392,6 @@ CarrierThread::~CarrierThread() = default;
 
 void CarrierThread::give(std::vector<carrier::Order> orders) { state_->give(std::move(orders)); }
 std::optional<CarrierThread::Report> CarrierThread::take_report() { return state_->take_report(); }
+void CarrierThread::expect_round(Micros due) { state_->expect_round(due); }
 
 }  // namespace hollowmere::agent_host

@@ -30,6 +30,8 @@ class CarrierThread {
   // Call it in each round of the loop. What has happened since the last call, if anything has. Throws whatever has
   // ended the thread.
   std::optional<Report> take_report();
+  // As LoopGuard's call.
+  void expect_round(Micros due);
 
  private:
   class State;

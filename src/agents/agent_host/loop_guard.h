@@ -9,16 +9,21 @@
 
 namespace hollowmere::agent_host {
 
-// Keeps the agent's loop from starving, which sends the keep-alives and heartbeats. It has an ordinary priority, so
-// that a large table holds up no frame. But where frames and programs of real-time priority fill all cores, it would
-// stand still, and an overload would look like the node's death. So once it is overdue for lack of processor time,
-// it has a real-time priority too, for up to a fifth of a core, and the carrier's thread makes way for it.
+// Keeps frames from holding up the agent's loop, which sends the keep-alives and heartbeats. It has an ordinary
+// priority, so that a large table holds up no frame. But frames and programs of real-time priority may fill all cores.
+//
+// - A round that is 2 ms late goes before all of them, so the keep-alives leave in time.
+// - A controller's messages can take far longer. Once the loop is overdue for lack of processor time, it gets up to a
+//   fifth of a core for those, behind the frames, and the carrier's thread makes way for it.
+//
 // Times are the monotonic clock.
 class LoopGuard {
  public:
-  // These two are for the loop's thread.
+  // These are for the loop's thread.
   LoopGuard();
   void note_round(Micros now) { last_round_ = now; }
+  // It has finished a round, and the next is due at that time. Give kNever before work that may be long.
+  void expect_round(Micros due);
 
   // The rest is for the carrier's thread, which must look before each wait. Returns whether to make way.
   bool look(Micros now);
@@ -31,7 +36,9 @@ class LoopGuard {
   static constexpr Micros kLookEvery = kMillisecond;
 
   [[nodiscard]] Micros processor_time() const;
+  void hurry_if_late(Micros now);
   void set_raised(bool is_raised);
+  void set_priority(int priority) const;
 
   pid_t thread_;
   clockid_t clock_{};
@@ -41,7 +48,10 @@ class LoopGuard {
   Micros looked_ = kNever;  // while it is overdue or being helped
   Micros used_ = 0;         // its processor time at that look
   Micros owed_ = 0;         // of its fifth
-  bool is_raised_ = false;
+  std::atomic<bool> is_raised_ = false;
+  std::atomic<Micros> due_ = kNever;
+  std::atomic<bool> is_hurried_ = false;
+  Micros hurried_ = -kNever;
 };
 
 }  // namespace hollowmere::agent_host

@@ -95,14 +95,14 @@ class Carrier::Parts {
   Injector injector_{table_, traffic_, settings_.seed, settings_.injects_jitter};
   Exits exits_{table_, sender_, injector_, report_.counters};
   Shedder shedder_{report_};
-  Overload overload_{table_, shedder_, exits_, report_.counters};
+  Overload overload_{table_, shedder_, exits_, drop_notes_, report_.counters};
   Witness witness_;
   Witnessing witnessing_{table_, witness_, exits_, injector_};
   Calls calls_{host_, table_.fabric.timing(), report_, witness_};
   Rooms rooms_{host_};
   Stints stints_{table_.fabric, host_, settings_.seed};
   Outlets outlets_{host_, table_.fabric, stints_, report_, std::bind_front(&Witnessing::tell_witnesses, &witnessing_)};
-  Sources sources_{table_, leeway_, agenda_, stints_, calls_, host_, report_};
+  Sources sources_{table_, leeway_, agenda_, stints_, calls_, overload_, host_, report_};
   Dispatcher::Parts shared_{table_,   leeway_,   agenda_, report_,     drop_notes_, injector_,
                             shedder_, overload_, exits_,  witnessing_, calls_,      outlets_};
   Dispatcher dispatcher_{shared_};

@@ -237,6 +237,7 @@ Passage Dispatcher::take_slots(Flow& flow, Depart& task, bool host_is_late) {
 
 // This thread has come too late to keep the message's booking on the hop that it names.
 void Dispatcher::note_own_lateness(Message& message, Micros due_us) {
+  shedder_.note_lapse(Shedder::timers, now_.local);
   message.note_lapse(message.label.frame.hop + 1, Fate::host_lag, due_us, now_.plant);
 }
 

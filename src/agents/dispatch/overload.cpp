@@ -27,6 +27,15 @@ bool Overload::is_unwanted(const Flow& flow, const Message& message) {
   return true;
 }
 
+std::optional<Message> Overload::shed_at_source(const Flow& flow, const Frame& frame) {
+  if (!shedder_.sheds(flow, frame.hop, table_.now.local)) return std::nullopt;
+  ++counters_.messages_shed;
+  Message news{{frame, frame.release_us}};
+  news.drop(Fate::host_lag);
+  drop_notes_.note_shed_at_source(flow, news);
+  return news;
+}
+
 void Overload::sweep() {
   if (!refused_.empty())
     absl::erase_if(refused_, [this](const auto& entry) { return entry.second < table_.now.local; });

@@ -75,9 +75,15 @@ void Shedder::note_lateness(const Reading& reading) {
   inlets_[reading.inlet].note(std::max<Micros>(reading.read - reading.came, 0), reading.read, reading.busy_since);
 }
 
+void Shedder::note_lapse(Line line, Micros now) {
+  if (now < wary_until_ && lines_[line].late_us > kLongestRound) count_loss(lines_[line], now);
+}
+
 void Shedder::note_loss(Line line, Micros now) {
   // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
-  if (line != timers || lines_[line].late_us > kLongestRound) count_loss(lines_[line], now);
+  if (line == timers && lines_[line].late_us <= kLongestRound) return;
+  if (lines_[line].is_overload()) wary_until_ = now + kRelatedLosses;
+  count_loss(lines_[line], now);
 }
 
 void Shedder::note_loss(const Reading& reading) {
@@ -142,6 +148,8 @@ void Shedder::set_shed(Carried& chain, bool is_shed, Micros now) {
     settled_ = std::max(settled_, now + std::min(2 * chain.period_us + kOneLoss, kTrial));
     const bool is_again = now - chain.changed < kPauseGrowth * chain.pause_us;
     chain.pause_us = is_again ? std::min(kPauseGrowth * chain.pause_us, kLongestPause) : kShortestPause;
+  } else {
+    wary_until_ = std::max(wary_until_, now + kTrial);
   }
   chain.is_shed = is_shed;
   chain.changed = now;

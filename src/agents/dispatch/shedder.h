@@ -22,13 +22,16 @@ class Shedder {
 
   explicit Shedder(Report& report) : report_(report) {}
 
-  // Ask for each message that is about to pass between this agent and another, to the place that is given.
+  // Ask before a source's turn, and for each message that is about to pass between this agent and another.
   bool sheds(const Flow& flow, std::size_t place, Micros now);
   // The next one of that line is being served, so long after its time.
   void note_lateness(Line line, Micros late_us, Micros now);
   // That lateness has cost a frame, or a part of one.
   void note_loss(Line line, Micros now);
-  // The same two for the queues that other threads serve.
+  // It has cost a frame its booking, but the frame may still be in time. That is no reason to begin shedding. But once
+  // frames have been lost, or while a shed chain is tried again, it is acted on before it costs any more.
+  void note_lapse(Line line, Micros now);
+  // The first two again, for the queues that other threads serve.
   void note_lateness(const Reading& reading);
   void note_loss(const Reading& reading);
 
@@ -74,6 +77,7 @@ class Shedder {
   int losses_ = 0;            // in a row, each soon after the one before
   Micros settled_ = -kNever;  // when the last shedding has taken effect
   Micros reviewed_ = -kNever;
+  Micros wary_until_ = -kNever;
   std::int64_t too_much_ = 0;  // the load that it had when it last shed some
 };
 

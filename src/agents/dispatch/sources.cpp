@@ -76,6 +76,10 @@ void Sources::run(CallSource task) {
     if (!is_due || table_.flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
     if (!stints_.serve(flow->holding.spec->id, {flow->path[place], true}, {Cycles(*flow), task.release_us})) continue;
     if (flow->holding.spec->trigger) return open_turn(*flow, frame);
+    if (std::optional<Message> news = overload_.shed_at_source(*flow, frame)) {
+      agenda_.add(task.release_us, Arrive{std::move(*news), task.release_us});
+      continue;
+    }
     if (leaves_turn(table_.flows, *flow, task.release_us)) return calls_.borrow_frame(*flow, frame);
     const std::size_t wanted_at = place_of_program(*flow, place);
     calls_.call_source(*flow, {{frame}}, last_chance(*flow, frame, wanted_at, table_.slot_us()),

@@ -2,6 +2,7 @@
 
 #include "dispatch/agenda.h"
 #include "dispatch/leeway.h"
+#include "dispatch/overload.h"
 #include "dispatch/table.h"
 #include "ends/stints.h"
 #include "ends/triggers.h"
@@ -13,12 +14,14 @@ namespace hollowmere::carrier {
 // Decides when an instance begins: it gives each source its turn, and has each keeper return its states.
 class Sources {
  public:
-  Sources(Table& table, Leeway& leeway, Agenda& agenda, Stints& stints, Calls& calls, Host& host, Report& report)
+  Sources(Table& table, Leeway& leeway, Agenda& agenda, Stints& stints, Calls& calls, Overload& overload, Host& host,
+          Report& report)
       : table_(table),
         leeway_(leeway),
         agenda_(agenda),
         stints_(stints),
         calls_(calls),
+        overload_(overload),
         host_(host),
         triggers_(host, stints, report, table.now) {}
 
@@ -42,6 +45,7 @@ class Sources {
   Agenda& agenda_;
   Stints& stints_;
   Calls& calls_;
+  Overload& overload_;
   Host& host_;
   Triggers triggers_;
 };

@@ -72,6 +72,11 @@ void DropNotes::note_shed(const Flow& flow, Message& message, bool by_far_end) {
                   : dataplane::drop_on(flow, frame, Mishap::overloaded));
 }
 
+void DropNotes::note_shed_at_source(const Flow& flow, Message& message) {
+  const protocol::Frame& frame = message.label.frame;
+  note(flow, message, dataplane::drop_at(flow, frame.hop, frame, Mishap::overloaded));
+}
+
 void DropNotes::note_arrived(const Flow& flow, Message& message, Micros at_us, const Moment& now) {
   if (!needs_note(message)) return;
   const protocol::Frame& frame = message.label.frame;

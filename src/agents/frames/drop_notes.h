@@ -20,6 +20,7 @@ class DropNotes {
   void note_unserved(const Flow& flow, Message& message, const Moment& now);
   // It is not sent over the hop that it names, since this agent is overloaded, or the one at the far end.
   void note_shed(const Flow& flow, Message& message, bool by_far_end);
+  void note_shed_at_source(const Flow& flow, Message& message);
   // It was whole at the place that it names at `at_us`, or was given up there.
   void note_arrived(const Flow& flow, Message& message, Micros at_us, const Moment& now);
   // The source or stage of the place that it names has made nothing. Its answer was wanted at `wanted_at`.

@@ -26,14 +26,17 @@ class Pair {
  public:
   Pair() {
     sender_.meet(receiver_);
-    std::memset(source_.data(), 1, source_.size());
+    for (const Buffer& buffer : {source_, target_}) std::memset(buffer.data(), 1, buffer.size());
     gatherer_.expect({.from = sender_.contact, .most_bytes = target_.size(), .program = attachment::Program()});
   }
 
   // The best mean of one parcel.
   ParcelTimes time_parcels(std::size_t bytes) {
     ParcelTimes best;
-    in_rounds([&] {
+    in_rounds(6, [&] {
+      // A copy leaves its target outside the caches, where a picture is when it is sent or copied again.
+      if (bytes == kLargeParcel)
+        copy_ns_ = std::min(copy_ns_, nanoseconds_for([&] { source_.fill(0, target_.bytes()); }));
       carrier::ParcelHead head;
       head.label.frame.release_us = ++messages_;
       head.size = kParcels * bytes;
@@ -50,11 +53,7 @@ class Pair {
     return best;
   }
 
-  double time_copied_byte() {
-    double best_ns = HUGE_VAL;
-    in_rounds([&] { best_ns = std::min(best_ns, nanoseconds_for([&] { target_.fill(0, source_.bytes()); })); });
-    return best_ns / static_cast<double>(source_.size());
-  }
+  [[nodiscard]] double copied_byte_ns() const { return copy_ns_ / static_cast<double>(source_.size()); }
 
  private:
   void send(const carrier::ParcelHead& head, std::size_t bytes) {
@@ -79,6 +78,7 @@ class Pair {
   carrier::Gatherer gatherer_{
       [this](const attachment::Program& /*program*/, std::size_t size) { return target_.first(size); }};
   Micros messages_ = 0;
+  double copy_ns_ = HUGE_VAL;
 };
 
 ByteCosts::End split(double small_ns, double large_ns) {
@@ -93,7 +93,7 @@ ByteCosts time_bytes() {
   Pair pair;
   const ParcelTimes small = pair.time_parcels(kSmallParcel);
   const ParcelTimes large = pair.time_parcels(kLargeParcel);
-  return {split(small.out_ns, large.out_ns), split(small.in_ns, large.in_ns), pair.time_copied_byte()};
+  return {split(small.out_ns, large.out_ns), split(small.in_ns, large.in_ns), pair.copied_byte_ns()};
 }
 
 }  // namespace hollowmere::self_timing

@@ -174,7 +174,7 @@ class Trial {
   double time_frame() {
     double best_ns = HUGE_VAL;
     run_period();
-    in_rounds([&] {
+    in_rounds(16, [&] {
       const int before = results_;
       worked_ns_ = 0;
       run_period();
@@ -246,7 +246,7 @@ class Trial {
 FrameCosts time_frames(const fs::path& folder) {
   const double together_ns = Trial(folder, false).time_frame();
   const double apart_ns = Trial(folder, true).time_frame();
-  return {together_ns / kTurnsOfAFrame, (apart_ns - together_ns) / kMessageEndsOfAFrame};
+  return {std::min(together_ns, apart_ns) / kTurnsOfAFrame, (apart_ns - together_ns) / kMessageEndsOfAFrame};
 }
 
 }  // namespace hollowmere::self_timing

@@ -19,12 +19,11 @@ double nanoseconds_for(auto work) {
   return static_cast<double>(used() - before);
 }
 
-// The first round pays for new pages and cold caches. A busy machine gets fewer, so that its agent starts in time.
-void in_rounds(auto round) {
-  constexpr int kLeastRounds = 3;
-  constexpr int kMostRounds = 5;
+// The first rounds pay for new pages and cold caches. A busy machine gets half as many, so that its agent starts in
+// time.
+void in_rounds(int rounds, auto round) {
   const Micros end = monotonic_now() + 10 * kMillisecond;
-  for (int count = 0; count < kMostRounds && (count < kLeastRounds || monotonic_now() < end); ++count) round();
+  for (int count = 0; count < rounds && (2 * count < rounds || monotonic_now() < end); ++count) round();
 }
 
 }  // namespace hollowmere::self_timing

@@ -26,8 +26,13 @@ constexpr std::int64_t kFullParcelBytes = 55'000;
 // A timing has warm caches and never sleeps, and frames come in bursts. The programs need cores too. So only this much
 // of a thread's time is booked, and of the machine's. journal/processor-time.md has the loads at which frames were
 // late.
-constexpr double kShareOfAThread = 0.5;
-constexpr double kShareOfTheCores = 0.4;
+constexpr double kShareOfAThread = 0.55;
+constexpr double kShareOfTheCores = 0.5;
+constexpr double kCoresForWakeUps = 0.15;  // which come off that share
+// A large copy between two programs' small pages, while they use the memory too, takes so many times as long as alone.
+constexpr double kCopyAmongPrograms = 2.5;
+// Likewise a turn among those of a hundred chains, whose records have left the caches.
+constexpr double kTurnAmongMany = 2;
 
 // No machine does so much, and no sum of such rates overflows.
 std::int64_t each_second(std::int64_t amount, Micros in_us) {
@@ -51,6 +56,22 @@ AgentWork work_of_parcels(const PacketFormat& packets, std::int64_t bytes, std::
    : is_large ? work.large_parcels_in
               : work.small_parcels_in) = each_second(further, run_us);
   (is_sent ? work.bytes_out : is_large ? work.large_bytes_in : work.small_bytes_in) = each_second(bytes, run_us);
+  return work;
+}
+
+std::int64_t pacers_wake_ups() { return 2 * kSecond / send_window_us(Node()); }
+
+// Of all the work with one neighbour. Paced parcels that are due together share one call of the kernel, which is most
+// of what a parcel costs. So beyond one for each wake-up of the default send window, four count as one, or two if they
+// are sent.
+AgentWork with_shared_writes(AgentWork work) {
+  const auto share = [](std::int64_t& parcels, std::int64_t bytes, std::int64_t as_one) {
+    const std::int64_t writes = std::max(pacers_wake_ups(), bytes / kFullParcelBytes);
+    if (parcels > writes) parcels = writes + (parcels - writes) / as_one;
+  };
+  share(work.parcels_out, work.bytes_out, 2);
+  share(work.small_parcels_in, work.small_bytes_in, 4);
+  share(work.large_parcels_in, work.large_bytes_in, 4);
   return work;
 }
 
@@ -164,20 +185,26 @@ AgentUse use_of(const Machine& machine, const AgentWork& work) {
   const auto ns = [](std::int64_t rate, std::int32_t cost) { return 1e-9 * static_cast<double>(rate) * cost; };
   const auto ps = [&](std::int64_t rate, std::int32_t cost) { return ns(rate, cost) / 1e3; };
   // Each of these is a number of cores.
-  double carrier = ns(work.turns, machine.turn_ns) + ns(work.messages, machine.message_ns) +
+  double carrier = kTurnAmongMany * ns(work.turns, machine.turn_ns) + ns(work.messages, machine.message_ns) +
                    ns(work.parcels_out, machine.parcel_out_ns) + ps(work.bytes_out, machine.byte_out_ps) +
                    ns(work.small_parcels_in, machine.parcel_in_ns) + ps(work.small_bytes_in, machine.byte_in_ps) +
                    ps(work.small_bytes_copied, machine.byte_copied_ps);
   double wire = ns(work.large_parcels_in, machine.parcel_in_ns) + ps(work.large_bytes_in, machine.byte_in_ps);
+  carrier += 2 * ns(std::min(work.parcels_out, pacers_wake_ups()), machine.parcel_out_ns);  // to sleep and wake
+  carrier += ns(work.large_parcels_in, machine.parcel_in_ns) / 2;  // it checks each parcel's head
   if (machine.wire_threads() == 0) carrier += std::exchange(wire, 0);
-  const double copiers = ps(work.large_bytes_copied, machine.byte_copied_ps);
-  const double control = ns(2 * work.neighbours * (kSecond / micros(timers::kTick)), machine.message_ns);
-  const double all = carrier + wire + copiers + control + ns(work.packets, machine.packet_ns);
-  const std::array<AgentUse, 5> uses{{{AgentUse::carrier, carrier / kShareOfAThread},
-                                      {AgentUse::wire, wire / kShareOfAThread / std::max(machine.wire_threads(), 1)},
-                                      {AgentUse::copiers, copiers / kShareOfAThread / machine.copiers()},
-                                      {AgentUse::control, control / kShareOfAThread},
-                                      {AgentUse::all, all / kShareOfTheCores / (machine.millicores / 1e3)}}};
+  const double copiers = kCopyAmongPrograms * ps(work.large_bytes_copied, machine.byte_copied_ps);
+  const double control =
+      ns(work.neighbours * (kSecond / micros(timers::kTick)), machine.parcel_out_ns + machine.parcel_in_ns);
+  // Nothing else books the program that has written those bytes, which takes as long again.
+  const double all = carrier + wire + 2 * copiers + control + ns(work.packets, machine.packet_ns);
+  const double cores = machine.millicores / 1e3;
+  const std::array<AgentUse, 5> uses{
+      {{AgentUse::carrier, carrier / kShareOfAThread},
+       {AgentUse::wire, wire / kShareOfAThread / std::max(machine.wire_threads(), 1)},
+       {AgentUse::copiers, copiers / kShareOfAThread / machine.copiers()},
+       {AgentUse::control, control / kShareOfAThread},
+       {AgentUse::all, all / (kShareOfTheCores * cores - kCoresForWakeUps * std::min(cores, 1.0))}}};
   return std::ranges::max(uses, {}, &AgentUse::share);
 }
 
@@ -247,8 +274,10 @@ void AgentLoads::add(const Plant& plant, std::span<const Grant* const> grants, s
   for (const auto& [task, work] : tasks) {
     const auto [node, neighbour] = std::tie(std::get<0>(task), std::get<1>(task));
     NodeLoad& load = nodes_[node];
-    load.total.add(work, sign);
-    if (load.by_neighbour[neighbour].add(work, sign) == AgentWork()) load.by_neighbour.erase(neighbour);
+    AgentWork& sum = load.by_neighbour[neighbour];
+    load.total.add(with_shared_writes(sum), -1);
+    load.total.add(with_shared_writes(sum.add(work, sign)));
+    if (sum == AgentWork()) load.by_neighbour.erase(neighbour);
     load.total.neighbours = std::ssize(load.by_neighbour) - (load.by_neighbour.contains(node) ? 1 : 0);
     if (load.by_neighbour.empty()) nodes_.erase(node);
   }
@@ -273,8 +302,15 @@ AgentWork AgentLoads::work_at(NodeIndex node, const Machines& machines, const Ag
   AgentWork sum;
   const auto add_by_neighbour = [&](const NodeLoad& load, const NodeLoad* counted) {
     for (const auto& [neighbour, work] : load.by_neighbour) {
-      sum.add(is_inside(neighbour) ? in_shared_memory(work) : work);
-      if (!is_inside(neighbour) && (counted == nullptr || !counted->by_neighbour.contains(neighbour))) ++sum.neighbours;
+      if (is_inside(neighbour)) {
+        sum.add(in_shared_memory(work));
+      } else if (counted == nullptr || !counted->by_neighbour.contains(neighbour)) {
+        ++sum.add(with_shared_writes(work)).neighbours;
+      } else {
+        AgentWork before = counted->by_neighbour.at(neighbour);
+        sum.add(with_shared_writes(before), -1);
+        sum.add(with_shared_writes(before.add(work)));
+      }
     }
   };
   if (is_shared) {

@@ -22,17 +22,17 @@ bool Machine::is_plausible() const {
 std::int32_t Machine::wire_threads() const { return std::clamp(millicores / 1'000 - 1, 0, kMostWireThreads); }
 
 // The other cores stay free for the programs.
-std::int32_t Machine::copiers() const { return std::clamp(millicores / 3'000, 1, kMostCopiers); }
+std::int32_t Machine::copiers() const { return std::clamp(millicores / 2'000, 1, kMostCopiers); }
 
 const Machine& default_machine() {
   static constexpr Machine kDefault{.millicores = 8'000,
-                                    .turn_ns = 10'000,
+                                    .turn_ns = 8'000,
                                     .message_ns = 8'000,
-                                    .parcel_out_ns = 3'000,
-                                    .parcel_in_ns = 2'000,
-                                    .byte_out_ps = 250,
-                                    .byte_in_ps = 250,
-                                    .byte_copied_ps = 80,
+                                    .parcel_out_ns = 5'000,
+                                    .parcel_in_ns = 3'000,
+                                    .byte_out_ps = 200,
+                                    .byte_in_ps = 200,
+                                    .byte_copied_ps = 45,
                                     .packet_ns = 200};
   return kDefault;
 }

@@ -6,10 +6,10 @@ from checker import specs
 from checker.ports import Cabling
 from checker.statuses import fallbacks, spec_of
 
-DEFAULT_MACHINE = {"cores": 8, "turn_ns": 10_000, "message_ns": 8_000, "parcel_out_ns": 3_000, "parcel_in_ns": 2_000,
-                   "byte_out_ps": 250, "byte_in_ps": 250, "byte_copied_ps": 80, "packet_ns": 200}
-SHARE_OF_A_THREAD, SHARE_OF_THE_CORES = 0.5, 0.4
-LARGE_BYTES, FULL_PARCEL_BYTES, KEEP_ALIVES_A_SECOND = 128 << 10, 55_000, 100
+DEFAULT_MACHINE = {"cores": 8, "turn_ns": 8_000, "message_ns": 8_000, "parcel_out_ns": 5_000, "parcel_in_ns": 3_000,
+                   "byte_out_ps": 200, "byte_in_ps": 200, "byte_copied_ps": 45, "packet_ns": 200}
+SHARE_OF_A_THREAD, SHARE_OF_THE_CORES = 0.55, 0.5
+LARGE_BYTES, FULL_PARCEL_BYTES, KEEP_ALIVES_A_SECOND, WRITES_A_SECOND = 128 << 10, 55_000, 100, 8_000
 
 
 class _Frames:
@@ -22,14 +22,15 @@ class _Frames:
         self.instances = instances
 
     def turn(self, machine, copied=0):
-        work = Counter(carrier=machine["turn_ns"] * 1e6 / self.period_us)
-        work["copiers" if copied >= LARGE_BYTES else "carrier"] += copied * machine["byte_copied_ps"] * 1e3 / self.period_us
+        work = Counter(carrier=2 * machine["turn_ns"] * 1e6 / self.period_us)
+        copy_ns = copied * machine["byte_copied_ps"] * 1e3 / self.period_us
+        work += Counter(copiers=2.5 * copy_ns) if copied >= LARGE_BYTES else Counter(carrier=copy_ns)
         return work
 
     def mean_mbps(self, size):
         return Fraction(8 * (size + 32768), self.period_us)
 
-    def message(self, machine, hop, size, way):
+    def message(self, machine, hop, size, way, far):
         packets, parcels, run_us = max(1, -(-size // (self.cabling.mtu - 154))), 1, self.period_us
         work = Counter(mbps=self.mean_mbps(size), carrier=machine["message_ns"] * 1e6 / self.period_us)
         if "links" in hop and packets > 1:
@@ -40,8 +41,9 @@ class _Frames:
             work["mbps"] = max(work["mbps"], self.mean_mbps(0) + Fraction(8 * (size + 2048 * parcels), run_us))
         further = max(parcels, -(-size // FULL_PARCEL_BYTES)) - 1
         has_wire = way == "in" and size >= LARGE_BYTES and machine["cores"] >= 2
-        cost_ns = further * machine[f"parcel_{way}_ns"] + size * machine[f"byte_{way}_ps"] / 1e3
-        work["wire" if has_wire else "carrier"] += cost_ns * 1e6 / run_us
+        work["wire" if has_wire else "carrier"] += size * machine[f"byte_{way}_ps"] * 1e3 / run_us
+        kind = "large" if way == "in" and size >= LARGE_BYTES else way
+        work["parcels", far, kind], work["bytes", far, kind] = further * 1e6 / run_us, size * 1e6 / run_us
         work["card"] = packets * machine["packet_ns"] * 1e6 / run_us
         return work
 
@@ -88,7 +90,7 @@ class Agents:
                     continue
                 machine, work = self._machine(node), Counter(mbps=frames.mean_mbps(size))
                 if far is not None:
-                    work = frames.message(machine, hop, size, way)
+                    work = frames.message(machine, hop, size, way, far)
                 if far is not None and self._process(far) == self._process(node):
                     work = Counter(mbps=work["mbps"])
                 else:
@@ -110,13 +112,24 @@ class Agents:
         for node, work in self.work.items():
             if work["mbps"] > self.cabling.nodes[node].get("carry_mbps", work["mbps"]):
                 yield f"the agent of {node} carries {float(work['mbps']):.0f} Mbit/s"
-            keep_alives = 2 * KEEP_ALIVES_A_SECOND * len(self.neighbours[node]) * self._machine(node)["message_ns"]
-            by_process[self._process(node)] += work + Counter(control=keep_alives)
+            machine, total = self._machine(node), by_process[self._process(node)]
+            total += work
+            total["control"] += KEEP_ALIVES_A_SECOND * len(self.neighbours[node]) * (
+                machine["parcel_out_ns"] + machine["parcel_in_ns"])
+            for _, far, kind in [key for key in work if key[0] == "parcels"]:
+                parcels = work["parcels", far, kind]
+                writes = min(parcels, max(WRITES_A_SECOND, work["bytes", far, kind] // FULL_PARCEL_BYTES))
+                as_one, cost = (2, "parcel_out_ns") if kind == "out" else (4, "parcel_in_ns")
+                cost_ns = (writes + (parcels - writes) // as_one) * machine[cost]
+                total["parcels out"] += cost_ns if kind == "out" else 0
+                total["wire" if kind == "large" and machine["cores"] >= 2 else "carrier"] += cost_ns
+                total["carrier"] += cost_ns / 2 if kind == "large" else 0
         for node, work in by_process.items():
             cores = self._machine(node)["cores"]
-            threads = {"carrier": 1, "control": 1, "wire": min(int(cores) - 1, 8), "copiers": min(max(cores // 3, 1), 4)}
+            threads = {"carrier": 1, "control": 1, "wire": min(int(cores) - 1, 8), "copiers": min(max(cores // 2, 1), 4)}
             limits = {kind: SHARE_OF_A_THREAD * max(count, 1) for kind, count in threads.items()}
-            work["all"] = sum(work[kind] for kind in (*threads, "card"))
-            for kind, limit in {**limits, "all": SHARE_OF_THE_CORES * cores}.items():
+            work["carrier"] += 2 * min(work["parcels out"], WRITES_A_SECOND * self._machine(node)["parcel_out_ns"])
+            work["all"] = sum(work[kind] for kind in (*threads, "copiers", "card"))
+            for kind, limit in {**limits, "all": SHARE_OF_THE_CORES * cores - 0.15 * min(cores, 1)}.items():
                 if work[kind] / 1e9 > limit * (1 + 1e-9):
                     yield f"the agent of {node} needs {work[kind] / 1e9:.2f} cores on {kind}, and may have {limit:.2f}"
