@@ -4,10 +4,12 @@ Adding one device [held decisions up](../many-agents.md#tables) for 335 and 542 
 
 **Cause.** The entry has the whole layout. The thread that applies the log builds a new `Plant` from it, and what follows from that.
 
-**Open.** The marked test is `ControllersOfManyAgents.TheEntryThatAddsOneDeviceBuildsNothingForEachAgent`. It counts memory in place of time: that entry fills 1.16 MB with 4,000 agents, and the test allows 128 kB.
-It has no chains, no connected agents and no passive switches, so it shows only the first part of the work.
+**Fix.** The entry holds an edit, every controller builds the plant ahead, and a change that only adds keeps all bookings and tables. [Plant edits](../plant-edits.md) has the design and the figures.
+Other changes still book every grant again.
 
-## The probes
+**Tests.** `ControllersOfManyAgents.N715*` and `AddedParts.N715*`.
+
+## An earlier step: the probes
 
 Most of the time on a passive plant went into choosing the probes, which each controller did as it applied the entry.
 
@@ -21,8 +23,4 @@ One that has missed the message, or that starts, chooses them as before. The mes
 | A campus of 1,000 edge nodes | 0.21 to 0.30 | 0.07 to 0.12 |
 | Ten times the steelworks | 8.0 to 8.7 | 0.16 to 0.19 |
 
-**Tests.** `ControllersOfPassiveSwitches.N715*`.
-
-**Not chosen.** Probes in the entry could not be missed, but would be a stored field for something that follows from the plant.
-
-**What is left.** The rest of the work still grows with the plant and its chains: the new `Plant`, the decider's check of all grants, and on passive switches a new table for every agent. So the marked test stays.
+**Not chosen.** Probes in the entry could not be missed, but would be a stored field for something that follows from the plant. They are in the entry now, since a restart needs them too.

@@ -1,0 +1,57 @@
+# A change of the plant costs what it changes
+
+## The problem
+
+One more device held up all decisions on the campus for 0.6 to 1 s, and at five times that size for 4 to 6 s ([N715](bugs/n715-a-plant-change-builds-all-anew.md)).
+That was measured with requests that need no planner. A put waited three times as long, since each planner thread was loaded anew. The benchmark now times both.
+
+Every step redid the whole plant. Traced on the campus in release 0.6.0:
+
+| Step | Took | On |
+|---|---|---|
+| Choosing the probes, twice | 1.6 s | A background thread |
+| Building the plant and booking every grant, twice | 470 ms | `decider` |
+| The same once more | 244 ms | `controller` |
+| The ways in use | 319 ms | `controller` |
+| Loading a planner | 1.2 s | Each of six to ten threads |
+| A whole table for every agent | 3.9 s until the last | `tables`, and all news waited for it |
+
+The limit is one commit, about 4 ms, since no grant is touched.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Share a plant's tables with its successor | Every reader takes a plain vector of nodes or links, also in the planner's inner loops. Not tried. |
+| Copy the plant cheaply, and patch it | Building the campus's takes about 45 ms with its stretches. A copy would be quicker, but would still grow with the plant. Not tried. |
+| Two entries, one to stage the plant and one to switch | It would store a state that decides nothing. |
+| **Build it ahead on every controller, and log an edit** | Chosen. A notice goes round first, and `change_by` finds the result again. If the notice is lost, only time is. |
+| Book again only the chains on the altered parts | The most general. But [guessing which chains a change touches](plant-check.md) has been wrong six times. |
+| **One class of change that provably touches none** | Chosen: it alters no part, and hangs new links only on switches and new nodes. A new cable at a device can move it to another agent, and one at a host can reroute a stretch, so those are out. |
+
+`tests/controller/added_parts_test.cpp` holds each shortcut against the long way, on random plants that grow: the plans, the levels, the judge's ways, and all that an agent would have been told.
+
+**The probes are now stored,** in snapshots and as a difference in each edit. [N715's first fix](bugs/n715-a-plant-change-builds-all-anew.md) had turned that down, as a stored field for something that follows from the plant.
+But a restart then chose them again, once for the snapshot and once for each change in its log. Storing them also lets a later release choose differently.
+Hosted devices have no bearing on them, so adding one chooses nothing.
+
+**Two scans for each agent.** A slice and a table each went through all nodes to find the agent's hosted devices. That was quadratic, and is now an index.
+
+## What went wrong
+
+- The test that counts memory still saw 350 kB for 4,000 agents. A vector that grows by one row moves all of them. The two large tables now keep an eighth to spare.
+- The simulation's storms first added devices that its faults knew nothing of, and it crashed in one run of thirty. They now add up to three, which no chain uses.
+- [Resumed TLS sessions](restart.md#handshakes) were expected to matter, and did not.
+
+## Measured
+
+FIGURES
+
+## What is left
+
+- **Any other change still books everything again:** a removed part, another speed, other hosts. It gains only from the plant that is built ahead, and from [moving each level once](restart.md).
+  Removing what no grant uses is the easiest next step. Its catch is a plan that is still held on the removed link.
+- **An added server has each planner meter all grants again,** since districts may shift. Puts and repairs wait for that, though the ledger does not.
+- **Each planner builds its own `Topology`.** That is most of what a put still waits for. It could be built ahead too, if it had no cache of its own.
+- The command itself takes seconds. It reads the whole file, and proves every grant on a background thread.
+- An agent that was not concerned keeps its old bookmark, so its next subscription brings a whole table.

@@ -1,0 +1,49 @@
+# When all controllers restart
+
+## The problem
+
+If servers failed while all controllers restarted, their chains were repaired after 5 s with 1,000 agents, and after 15 to 19 s with 15,000 ([K25](bugs/k25-verdicts-wait-for-the-roll-call.md)).
+The aims are 2 s and 5 s. The guess was that TLS handshakes took that time.
+
+A profile of the hosted campus, with 11,200 chains and 992 light agents, said otherwise. Core-seconds in one controller until its first decision, on a busy machine:
+
+| Work | Before | With a snapshot after the load |
+|---|---|---|
+| `controller`: the snapshot, the log and the ways in use | 2.0 | 1.2 |
+| `decider` | 1.5 | 1.1 |
+| Six planners | 8.5 | 4.3 |
+| Handshakes | 2.3 | 1.9 |
+| First decision, s of wall time | 6.3 | 3.5 |
+
+So eight threads each booked the whole ledger, one grant at a time, and half of that went into moving the ports' levels after each grant.
+
+## What changed
+
+- **The probes are stored** ([plant edits](plant-edits.md)). Choosing them took about a second.
+- **A snapshot follows a flood.** One was taken only after 48 MiB of log, and a whole load has 16. Now 1 MiB is enough once a second brings less than a 32nd of what has gathered.
+  Even traffic thus takes one every 32 s at most. The campus's has 10 MB, and takes 0.1 to 0.2 s on its own thread.
+- **Loading moves each level once** (`ledger/grants/book_chains.h`).
+- **Proposals and pings have their connection to themselves.** Who was heard, the sinks' counts and a plant's edit go over another, and are read on the thread `gossip`. No gain was measured for this by itself.
+
+## Handshakes
+
+Resuming sessions was measured before it was built, and then was not built. Milliseconds of processor time for 200 handshakes each, in memory, with the cluster's certificates and OpenSSL 3.0:
+
+| | Controller | Agent |
+|---|---|---|
+| Whole, as today | 2.23 | 2.30 |
+| Whole, and a ticket is issued | 2.63 | 2.48 |
+| Resumed from a ticket | 1.95 | 1.78 |
+
+A resumed session still exchanges keys, and reads the agent's certificate out of its ticket. It would save 13%, at the price of a ticket key that outlives the process, and of a second path on which to check expiry.
+This host's OpenSSL settings put P-384 first, whose exchange takes 0.65 ms for each of two steps, against 0.03 for X25519. [Those settings are their owner's](many-agents.md#handshakes), and leaving out the exchange would give up forward secrecy.
+
+## Measured
+
+FIGURES
+
+## What stands in the way
+
+- **The decider and the planners begin to load only when the controller has.** They could all start from the decoded tables at once.
+- **Servers that watch each other and die together** are not missed until 0.9 s after the last agent has come back, since nobody reports the ways between them. On a campus of 34 servers the cluster was up after 0.6 s, and five of one rack were given up after 2.2 s.
+- **15,000 first handshakes take 33 core-seconds** in the controllers, and no verdict is final before the last.
