@@ -12,6 +12,7 @@
 #include "ledger/failures/hit.h"
 #include "ledger/failures/home.h"
 #include "ledger/features.h"
+#include "ledger/grants/book_chains.h"
 #include "ledger/grants/lifecycle.h"
 #include "ledger/grants/lost_grants.h"
 #include "ledger/prefetch.h"
@@ -54,18 +55,18 @@ Ledger::Ledger(Tables tables, std::size_t remembered)
       store_(tables_, remembered),
       change_store_(tables_),
       occupancy_(tables_.plant) {
+  std::vector<ChainPtr> chains;
   tables_.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain) return;
-    for (const Holding& holding : chain->grants) may_be_unsound_ |= !occupancy_.book(holding.grant);
+    if (chain) chains.push_back(chain);
   });
-  tables_.chains.for_each([&](const ChainPtr& chain) {
-    if (!chain) return;
+  may_be_unsound_ = !book_chains(chains, plant(), occupancy_);
+  for (const ChainPtr& chain : chains) {
     if (expiries_.contains({first_expiry(*chain), chain->revision}))
       throw DecodeError("two stored statuses have one revision");
     replace_expiry(nullptr, *chain);
     rebook_old_room(nullptr, *chain);
     contention_.update(tables_, *chain);
-  });
+  }
   nominated_ = NominationIndex(tables_.nominations);
   for (std::size_t at = tables_.decisions.begin_position(); at < tables_.decisions.end_position(); ++at) {
     const Claim& claim = tables_.decisions.label(at);

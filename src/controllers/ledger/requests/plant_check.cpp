@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/service.h"
+#include "ledger/grants/book_chains.h"
 #include "ledger/grants/state_rules.h"
 #include "model/chain_diff.h"
 #include "model/claims.h"
@@ -80,9 +81,7 @@ Harm harm_to_grants(const Plant& present, const Plant& next, const SpecClaim& cl
 
 Occupancy booked_in(const PlantPtr& plant, std::span<const ChainPtr> chains) {
   Occupancy booked(plant);
-  for (const ChainPtr& chain : chains) {
-    for (const Holding& holding : chain->grants) booked.book(holding.grant);
-  }
+  book_chains(chains, *plant, booked);
   return booked;
 }
 
