@@ -7,6 +7,7 @@
 #include "feed/agent_view.h"
 #include "feed/ways_view.h"
 #include "health/passive_plants.h"
+#include "health/ways_in_use.h"
 #include "job_pool/mirror.h"
 #include "model/hosted.h"
 #include "model/levels.h"
@@ -125,6 +126,21 @@ TEST(AddedParts, N715APlannerAndALedgerThatGoOnAreAsIfTheyHadBeenLoadedAnew) {
     }
   }
   EXPECT_GT(admitted, 100);
+}
+
+TEST(AddedParts, N715TheJudgeKnowsTheSameWaysAsIfItHadBegunAnew) {
+  for (std::uint32_t seed = 0; seed < 30; ++seed) {
+    GrowingPlant plant(seed);
+    health::WaysInUse ways(plant.ledger.tables().plant);
+    for (int step = 0; step < 10; ++step) {
+      if (const PlantChangePtr change = plant.add_something()) ways.follow(*change);
+    }
+    const health::WaysInUse anew(plant.ledger.tables().plant);
+    for (PartIndex part = 0; part < plant.ledger.plant().part_bound(); ++part) {
+      ASSERT_EQ(ways.on(part).size(), anew.on(part).size()) << seed;
+      for (const health::KnownWay* way : ways.on(part)) EXPECT_EQ(way->parts, anew.find(way->name)->parts);
+    }
+  }
 }
 
 TEST(StoredProbes, AreThoseThatWouldHaveBeenChosen) {

@@ -19,10 +19,10 @@ Ruling Judge::take(Changes changes) {
   has_changed_ |= !changes.evidence.is_empty() || !changes.chains.empty() || !changes.parts.empty();
   const bool starts_afresh = changes.has_new_plant || changes.evidence.has_forgotten;
   const std::vector<NodeIndex> changed_nodes = evidence_.follow(std::move(changes.evidence));
+  follow_ways(changes);
   if (changes.has_new_plant) {
     begin(*changes.view);
   } else {
-    for (const auto& [before, after] : changes.chains) ways_->follow(before.get(), after.get());
     unwell_.insert(changes.parts.begin(), changes.parts.end());
     for (const PartIndex part : changes.parts) {
       if (!is_link_part(part)) to_review_.insert(index_of_part(part));
@@ -58,8 +58,17 @@ void Judge::begin(const ledger::Tables& tables) {
   for (PartIndex part = 0; part < tables.health.size(); ++part) {
     if (tables.health[part].condition != Condition::healthy) unwell_.insert(unwell_.end(), part);
   }
-  ways_ = plant_->has_segments() ? std::make_unique<WaysInUse>(plant_) : nullptr;
-  if (ways_) tables.chains.for_each([&](const ChainPtr& chain) { ways_->follow(nullptr, chain.get()); });
+}
+
+void Judge::follow_ways(const Changes& changes) {
+  if (!changes.keeps_ways()) {
+    const ledger::Tables& tables = *changes.view;
+    ways_ = tables.plant->has_segments() ? std::make_unique<WaysInUse>(tables.plant) : nullptr;
+    if (ways_) tables.chains.for_each([&](const ChainPtr& chain) { ways_->follow(nullptr, chain.get()); });
+  }
+  if (!ways_) return;
+  for (const PlantChangePtr& addition : changes.additions) ways_->follow(*addition);
+  for (const auto& [before, after] : changes.chains) ways_->follow(before.get(), after.get());
 }
 
 void Judge::note_node(NodeIndex node) {

@@ -18,8 +18,9 @@ struct Changes {
   Evidence::Changes evidence;
   std::vector<std::pair<ChainPtr, ChainPtr>> chains;  // before and after, in a plant with segments
   std::vector<PartIndex> parts;                       // whose health has changed
-  bool has_new_plant = false;  // or a snapshot: the judge then reads `view`, in place of those two lists
-  ledger::View view;           // also there with a question
+  bool has_new_plant = false;                         // or a snapshot: the judge then reads `view`
+  std::vector<PlantChangePtr> additions;              // all the changes that have led to that plant, if they only add
+  ledger::View view;                                  // also there with a question
 
   // Only a leader asks for verdicts.
   struct Question {
@@ -29,6 +30,9 @@ struct Changes {
     bool is_first = false;  // of this leader's term, so the ledger may have another's verdicts
   };
   std::optional<Question> question;
+
+  // If not, `chains` is empty.
+  [[nodiscard]] bool keeps_ways() const { return !has_new_plant || !additions.empty(); }
 };
 
 struct Ruling {
@@ -60,6 +64,7 @@ class Judge {
 
  private:
   void begin(const ledger::Tables& tables);
+  void follow_ways(const Changes& changes);
   void note_node(NodeIndex node);
   // Returns when a verdict that has to wait will be due.
   std::optional<PlantTime> rule_on_parts(const ledger::Tables& tables, const Changes::Question& question,

@@ -11,6 +11,13 @@ WaysInUse::WaysInUse(PlantPtr plant) : plant_(std::move(plant)), by_part_(plant_
   for (const Way& stretch : probes_of(*plant_).stretches()) count(stretch, 1, true);
 }
 
+void WaysInUse::follow(const PlantChange& change) {
+  plant_ = change.next;
+  by_part_.resize(plant_->part_bound());
+  for (const Way& way : change.new_ways) count(way, 1, true);
+  for (const Way& way : change.lost_ways) count(way, -1, true);
+}
+
 void WaysInUse::follow(const Chain* before, const Chain* after) {
   for (const auto& [chain, uses] : {std::pair(after, 1), std::pair(before, -1)}) {
     if (chain == nullptr) continue;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/chain.h"
-#include "model/ways.h"
+#include "model/plant_edit.h"
 
 namespace hollowmere::health {
 
@@ -30,6 +30,8 @@ class WaysInUse {
   WaysInUse(const WaysInUse&) = delete;
   WaysInUse& operator=(const WaysInUse&) = delete;
 
+  // The change only adds to the plant.
+  void follow(const PlantChange& change);
   // A chain has a new status. Either may be null.
   void follow(const Chain* before, const Chain* after);
 
