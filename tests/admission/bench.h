@@ -65,6 +65,10 @@ class Bench {
     return std::get<ledger::SetPlant>(change_plant(ledger.tables(), wanted));
   }
 
+  [[nodiscard]] Layout layout_after(const Layout& wanted) const {
+    return change_by(checked(wanted).edit, ledger.plant())->next->layout();
+  }
+
   void judge(PartIndex part, Condition condition) {
     leader.apply({ledger::SetHealth{{{part, condition, ledger.tables().time_us}}}});
     settle();

@@ -39,7 +39,7 @@ TEST(Forecasts, AChainThatGainsAWayAroundKeepsItsGrantsInAPlanAsInADryRun) {
   ASSERT_FALSE(bench.put(spec));
   Layout layout = small_layout();
   layout.links.push_back({"slow", kCamera, kSwitch, 1'000, 1, 125'000, 50'000});
-  ASSERT_TRUE(bench.checked(layout).layout);
+  ASSERT_TRUE(bench.checked(layout).edit);
   EXPECT_EQ(planned_on(bench, layout).kept, 1U);
 }
 

@@ -47,7 +47,7 @@ TEST_F(PassivePlantChanges, NewHostsSwitchesAndLoopsOfTheirOwnLeaveTheFileAndThe
   add_cable(file, "other", kFar, spur);
   add_cable(file, "second-card", kEdgeA, spur);
   std::ranges::reverse(file.links);
-  const Plant cluster(*bench.checked(file).layout);
+  const Plant cluster(bench.layout_after(file));
   EXPECT_EQ(cluster.trees().count(), 2);
   for (const Plant alone(file); const Link& link : alone.links())
     EXPECT_EQ(cluster.links()[cluster.find_link(link.id).value_or(0)].trees, link.trees) << link.id;
@@ -57,9 +57,9 @@ TEST_F(PassivePlantChanges, ACableThatWouldAlterTheTreesNeedsThemStated) {
   ASSERT_EQ(bench.put(chain_spec("c")), nullptr);
   for (Layout* layout : {&file, &copy}) add_cable(*layout, "faster", kSwitch, kFar, 10'000);
   EXPECT_THAT(objection_to(file), HasSubstr("would alter the trees"));
-  const auto next = bench.checked(copy).layout;
-  EXPECT_EQ(next->links[kTrunk].trees, TreeList{{0}});
-  EXPECT_EQ(next->links.back().trees, TreeList{{1}});
+  const Layout next = bench.layout_after(copy);
+  EXPECT_EQ(next.links[kTrunk].trees, TreeList{{0}});
+  EXPECT_EQ(next.links.back().trees, TreeList{{1}});
 }
 
 TEST_F(PassivePlantChanges, StatedTreesMayChangeUnlessAGrantUsesThem) {

@@ -106,7 +106,7 @@ TEST(PlantCheck, N1513ADeviceLivesOnTheFirstLinkOfTheFile) {
   for (const Layout& file : {fewer, ladder_layout(), reversed, ladder_layout()}) {
     ASSERT_FALSE(bench.leader.apply({bench.checked(file)}).refusal);
     EXPECT_EQ(bench.ledger.plant().home(kCamera), Plant(file).home(kCamera));
-    EXPECT_EQ(*bench.checked(file).layout, bench.ledger.plant().layout());
+    EXPECT_EQ(bench.layout_after(file), bench.ledger.plant().layout());
   }
 }
 
