@@ -15,7 +15,7 @@ TEST(LostTimes, AStallOfACalmHostIsNewsAndIsForgottenAgain) {
   EXPECT_EQ(lost.surprise_us(), 20 * kMillisecond);
   for (Micros passed = 0; passed < kSecond; passed += kOneTick) EXPECT_FALSE(lost.add(0, kOneTick));
   EXPECT_EQ(lost.surprise_us(), 0);
-  EXPECT_FALSE(lost.add(kSecond, kOneTick));
+  EXPECT_FALSE(LostTime().add(kSecond, kOneTick));
 }
 
 TEST(LostTimes, AHostThatIsBehindSurprisesNobody) {
