@@ -145,9 +145,10 @@ enum { HM_OLDEST_FRAME_S = 1800, HM_PUSH_PATIENCE_US = 2000000 };
 /* A group hands out nothing unless it has seen so recently that its agent has not hung up. No other agent or process
  * takes over as fast. */
 enum { HM_LOOK_EVERY_US = 200 };
-/* A stage whose turns follow each other closely stays awake for so long after its answer, since waking it would take
- * longer. When that was in vain, it sleeps until so many more turns have come as soon. */
-enum { HM_LINGER_US = 250, HM_TURNS_TO_LINGER_AGAIN = 4 };
+/* A stage whose turns follow each other closely stays awake after its answer, since waking it would delay the next:
+ * for as long as its turn took, within these bounds. When that was in vain, it sleeps until so many more turns have
+ * come as soon. */
+enum { HM_LEAST_LINGER_US = 50, HM_MOST_LINGER_US = 500, HM_TURNS_TO_LINGER_AGAIN = 4 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -272,7 +273,8 @@ struct hm_post {
 };
 
 struct hm_habit {
-  int64_t idle_since_us; /* 0 unless a stage has had the last turn */
+  int64_t began_us; /* the last turn */
+  int64_t soon_us;  /* a turn before then is close behind that; 0 unless a stage has had it */
   int sleeps_left;
 };
 
@@ -810,19 +812,26 @@ static inline int hm_ms_until_(int64_t end_us) {
   return left_us > 0 ? (int)((left_us + 999) / 1000) : 0;
 }
 
+static inline void hm_begin_wait_(struct hm_habit* self, int64_t now_us) {
+  const int64_t took_us = now_us - self->began_us;
+  const int64_t least_us = HM_LEAST_LINGER_US, most_us = HM_MOST_LINGER_US;
+  self->soon_us = now_us + (took_us < least_us ? least_us : took_us > most_us ? most_us : took_us);
+}
+
 static inline int hm_lingers_(const struct hm_habit* self) {
-  return self->idle_since_us != 0 && self->sleeps_left == 0 && hm_now_us() < self->idle_since_us + HM_LINGER_US;
+  return self->soon_us != 0 && self->sleeps_left == 0 && hm_now_us() < self->soon_us;
 }
 
 /* Call it at the end of a wait. */
 static inline void hm_learn_(struct hm_habit* self) {
-  if (self->idle_since_us == 0) return;
-  if (hm_now_us() < self->idle_since_us + HM_LINGER_US) {
+  self->began_us = hm_now_us();
+  if (self->soon_us == 0) return;
+  if (self->began_us < self->soon_us) {
     self->sleeps_left -= self->sleeps_left > 0;
   } else if (self->sleeps_left == 0) {
     self->sleeps_left = HM_TURNS_TO_LINGER_AGAIN;
   }
-  self->idle_since_us = 0;
+  self->soon_us = 0;
 }
 
 /* `end_us` is 0 for no wait, and INT64_MAX for no end. */
@@ -849,7 +858,7 @@ static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int r
 static inline int hm_next_batch(struct hm_program* self, struct hm_turn* turns, int room, int timeout_ms) {
   const int64_t now_us = hm_now_us();
   if (self->attached_by != getpid()) hm_close(self); /* a forked child attaches for itself */
-  if (self->taken > 0 && self->attach.role == HM_STAGE && !self->group) self->habit.idle_since_us = now_us;
+  if (self->taken > 0 && self->attach.role == HM_STAGE && !self->group) hm_begin_wait_(&self->habit, now_us);
   hm_come_back_(self, now_us);
   if (self->group) return 0;
   const int taken = hm_take_(self, turns, room, timeout_ms < 0 ? INT64_MAX : now_us + (int64_t)timeout_ms * 1000);
@@ -1036,7 +1045,7 @@ static inline int hm_group_next_batch(struct hm_group* self, struct hm_program**
     self->opened_by = self->epoll < 0 ? 0 : getpid();
   }
   if (self->served && self->served->attach.role == HM_SINK) hm_come_back_(self->served, now_us);
-  if (self->served && self->served->attach.role == HM_STAGE) self->habit.idle_since_us = now_us;
+  if (self->served && self->served->attach.role == HM_STAGE) hm_begin_wait_(&self->habit, now_us);
   *program = self->served = NULL;
   for (int has_waited = 0;; now_us = hm_now_us()) {
     if (now_us >= self->attach_at_us) hm_attach_members_(self, now_us);

@@ -65,7 +65,7 @@ _RING_AT, _ORDER_AT, _SLOTS_AT, _SLOT_BYTES = 4096, 4160, 4352, 768  # in an hm_
 _SENT, _TAKEN = 0, 32  # among a ring's words
 _SLOT_RECORD_AT = 64
 _WORD = 0xFFFFFFFF
-_LOOK_EVERY_US, _LINGER_US, _TURNS_TO_LINGER_AGAIN = 200, 250, 4  # as in hollowmere.h
+_LOOK_EVERY_US, _LEAST_LINGER_US, _MOST_LINGER_US, _TURNS_TO_LINGER_AGAIN = 200, 50, 500, 4  # as in hollowmere.h
 _Pin = Callable[[memoryview], ContextManager[object]]
 _pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
 _log = logging.getLogger("hollowmere")
@@ -590,14 +590,19 @@ class _Habit:
 
     def __init__(self) -> None:
         self.soon_us = 0  # a turn before then is close behind the last; 0 unless a stage has had that
-        self.sleeps_left = 0
+        self.began_us = self.sleeps_left = 0
+
+    def begin_wait(self) -> None:
+        at_us = now_us()
+        self.soon_us = at_us + min(max(at_us - self.began_us, _LEAST_LINGER_US), _MOST_LINGER_US)
 
     def lingers(self) -> bool:
         return not self.sleeps_left and now_us() < self.soon_us
 
     def learn(self) -> None:
+        self.began_us = now_us()
         if self.soon_us:
-            is_close = now_us() < self.soon_us
+            is_close = self.began_us < self.soon_us
             self.sleeps_left = max(0, self.sleeps_left - 1) if is_close else self.sleeps_left or _TURNS_TO_LINGER_AGAIN
             self.soon_us = 0
 
@@ -655,7 +660,8 @@ class Program(Generic[_Item]):
         end = time.monotonic() + (1e6 if timeout is None else timeout)
         self._come_back()
         if self._has_had_turn:
-            self._has_had_turn, self._habit.soon_us = False, now_us() + _LINGER_US
+            self._has_had_turn = False
+            self._habit.begin_wait()
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
@@ -885,7 +891,8 @@ class Group:
             self._served = None
         due, at_us, has_waited = self._due, now_us(), False
         if self._has_had_turn:
-            self._has_had_turn, self._habit.soon_us = False, at_us + _LINGER_US
+            self._has_had_turn = False
+            self._habit.begin_wait()
         end_us = at_us + (10**15 if timeout is None else int(timeout * 1e6))
         while True:
             if at_us >= self._attach_at_us:
@@ -938,7 +945,8 @@ class Group:
             if program._connection or at_us < program._retry_at * 1e6:
                 continue
             try:
-                connection = program._connection = _Connection(program.path, program._attach, program._pin, self, member)
+                connection = _Connection(program.path, program._attach, program._pin, self, member)
+                program._connection = connection
                 self._epoll.register(connection.socket, select.EPOLLIN)
                 self._by_socket[connection.socket.fileno()] = connection
             except OSError as error:

@@ -212,7 +212,8 @@ def summed(players: list[Child], from_us: int, to_us: int) -> Sums:
 
 def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) -> bool:
     own = sorted(os.sched_getaffinity(0))
-    split = args.server_cores or max(1, len(own) * 5 // 8 if args.path == "camera" else len(own) - 1 if args.hosted else len(own) * 3 // 7)
+    usual = len(own) * 5 // 8 if args.path == "camera" else len(own) - 1 if args.hosted else len(own) * 3 // 7
+    split = args.server_cores or max(1, usual)
     others = own[split:] or own
     wanted = math.ceil((args.chains or args.gbps * 385) / 100 if args.small else args.gbps / 4)
     chains = chains_for(args, [f"pc{number}" for number in range(args.senders or max(1, min(wanted, len(others))))])
@@ -258,7 +259,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     admitted = [chain for chain in chains if chain["id"] in names]
     if len(admitted) < len(chains):
         said = applied.stdout + applied.stderr
-        print("refused:", next((line for line in said.splitlines() if "processor time" in line), said[-600:]).strip()[:600])
+        reason = next((line for line in said.splitlines() if "processor time" in line), said[-600:])
+        print("refused:", reason.strip()[:600])
 
     applied_us = int(time.monotonic() * 1e6)
     time.sleep(args.warm_up)
@@ -294,8 +296,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     used = {name: collections.defaultdict(float, {key: (value - before[name][key]) / lasted
                                                   for key, value in after[name].items()}) for name in groups}
     for name, use in used.items():
-        print(f"{name}: {use['cores']:.2f} cores, busiest thread {busiest_of(use):.2f}, keeping awake {use['spin']:.2f}, "
-              f"{use['wakes']:.0f} wake-ups and {use['faults']:.0f} page faults a second")
+        print(f"{name}: {use['cores']:.2f} cores, busiest thread {busiest_of(use):.2f}, "
+              f"keeping awake {use['spin']:.2f}, {use['wakes']:.0f} wake-ups and {use['faults']:.0f} page faults a second")
     print(f"host: {stolen / lasted / len(own):.2%} stolen, {stalls['ok']} stalls over 1 ms, the longest "
           f"{stalls['longest_us'] / 1000:.1f} ms, {bed.drops()} packets dropped by the bridge")
     if urgent:
