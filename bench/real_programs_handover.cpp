@@ -38,7 +38,7 @@ Micros hand_over(Attachments& agent, std::size_t bytes, std::uint64_t round) {
   std::memcpy(frame.data(), marks.data(), sizeof round);
   std::memcpy(frame.data() + bytes - sizeof round, &marks[1], sizeof round);
   const HostTime began = now();
-  agent.call(kEcho, {round, {"bench"}, 1, began + Duration(10 * kSecond), frame, sizeof marks}, began);
+  agent.call(kEcho, {round, {"bench"}, 1, began + Duration(10 * kSecond), {}, frame, sizeof marks}, began);
   Events events;
   while (events.done.empty()) events = await(agent);
   const Duration took = now() - began;
