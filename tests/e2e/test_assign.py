@@ -61,6 +61,15 @@ class Assign(harness.TestCase):
         self.assertEqual([len({node(plant, host)["zone"] for host in pair}) for pair in hosts], [2] * 6)
         self.assertEqual([host[:3] for host in node(plant, "sensor")["host"]], ["cpu", "cpu"])
 
+    def test_a_sink_whose_loops_keep_its_hosts_busy_gets_one_that_they_leave_alone(self):
+        layout = two_ways()
+        for name in ("gpu3", "cpu2"):
+            node(layout, name)["zone"] = "b"
+        loop = chain("sensor", 100, "cpu") | {"period_us": 1_000, "deadline_us": 4_000}
+        for spec, last in ((loop, "gpu"), (loop | {"period_us": 20_000}, "cpu")):
+            plant = self.assign(layout, "--hosts", 3, chains=[spec | {"id": f"loop{n}"} for n in range(4)])
+            self.assertEqual([host[:3] for host in node(plant, "plc")["host"]], ["cpu", "cpu", last])
+
     def test_the_cameras_of_one_cell_get_hosts_in_one_rack_so_that_their_bursts_do_not_meet(self):
         switch = {"kind": "switch", "passive": True, "buffer_bytes": 1_000_000, "port_buffer_bytes": 30_000}
         cables = [(f"{kind}{n}", "core") for kind in ("cell", "rack") for n in range(3)] + [("plc", "core")]

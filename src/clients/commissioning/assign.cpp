@@ -23,6 +23,8 @@ namespace {
 constexpr double kFullHostCost = 4;
 // A host that cannot run the device's stage costs more than any way does.
 constexpr double kUnfitHostCost = 1e6;
+// From this share of its card on, with the messages' own weight, a host may run short of processor time.
+constexpr double kBusyHost = 0.1;
 // Small messages take little of a port, and gain more from a short way than from an empty one.
 constexpr double kCrowdingForSmall = 0.25;
 // A device's last host stands by for the others, but the planner may use it too.
@@ -91,7 +93,7 @@ class Placement {
         own.push_back(offer);
       }
       if (cable.hosts_wanted > 0) {
-        own = best_of(std::move(own), cable.hosts_wanted);
+        own = with_relief(demands_[cable.device], best_of(own, cable.hosts_wanted), own);
       } else if (std::ranges::count_if(own, is_reached_first) < std::ranges::count_if(offers, is_reached_first)) {
         continue;  // it would cut the device off from a host that the plant states
       }
@@ -232,6 +234,25 @@ class Placement {
       if (worth > gain && std::ranges::count(nodes_[partner].hosts, server) > 0) gain = worth;
     }
     return kUnfitHostCost * static_cast<double>(against) + kFullHostCost * (card * card + lanes * lanes) - gain;
+  }
+
+  // A sink gets the hosts that can run its tightest loop, but serves other chains too. If those hosts ran out of
+  // processor time, all would be refused. So where they are busy, its last host is one that the loops leave alone.
+  [[nodiscard]] std::vector<Offer> with_relief(const Demand& demand, std::vector<Offer> best,
+                                               std::span<const Offer> all) const {
+    const auto is_unfit = [](const Offer& one) { return one.cost > kUnfitHostCost / 2; };
+    const auto is_busy = [&](const Offer& one) {
+      return !is_unfit(one) && hosts_[one.server].mbps > kBusyHost * hosts_[one.server].card_mbps;
+    };
+    if (demand.sent_mbps > 0 || !demand.kept.empty() || best.size() < 3 || !std::ranges::all_of(best, is_busy))
+      return best;
+    std::optional<Offer> relief;
+    for (const Offer& one : all) {
+      const bool is_in_zone = plant_.zone_of(one.server) == plant_.zone_of(best.back().server);
+      if (is_unfit(one) && is_in_zone && (!relief || one.cost < relief->cost)) relief = one;
+    }
+    if (relief) best.back().server = relief->server;
+    return best;
   }
 
   // A device that no chain uses yet counts a little, so that such devices are spread too.

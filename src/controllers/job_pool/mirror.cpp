@@ -42,7 +42,7 @@ void follow(planner::Planner& planner, std::span<const Update* const> updates) {
     prefetch_for(planner, wave);
     for (const Update* update : wave) {
       if (update->books) {
-        planner.book_unchecked(update->grant);
+        planner.book(update->grant);
       } else {
         planner.release(*update->grant);
       }

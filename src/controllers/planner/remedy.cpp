@@ -42,10 +42,20 @@ std::string remedy_by_class(const Plant& plant, const Spec& spec) {
   return {};
 }
 
+std::string remedy_by_hosts(const Plant& plant, const Spec& spec, NodeIndex overloaded) {
+  for (const NodeIndex end : ends_of(spec)) {
+    if (std::ranges::count(plant.nodes()[end].hosts, overloaded) > 0)
+      return fmt::format("; it is a host of {}, which could be given a further one", plant.nodes()[end].id);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string remedy_in_plant(const Plant& plant, const Spec& spec, const Refusal& refusal) {
   if (refusal.shortage) return remedy_by_trees(plant, spec, refusal.shortage->resource);
+  if (refusal.field == "machine" && refusal.part && refusal.reason == Reason::no_room)
+    return remedy_by_hosts(plant, spec, index_of_part(*refusal.part));
   return refusal.field == "deadline_us" && refusal.reason != Reason::impossible ? remedy_by_class(plant, spec) : "";
 }
 
