@@ -330,6 +330,8 @@ TEST(TriggeredCamera, AHostThatGetsTheSinkBackRepeatsNothingThatTheOtherHasTold)
   for (const std::uint64_t seed : {151, 333, 427}) suffer_faults(Wiring::two_hosts, seed);
 }
 
+TEST(TriggeredCamera, OneHostOrTheOtherTakesEachPartOfABurstThatSpansAMove) { suffer_faults(Wiring::two_hosts, 5279); }
+
 TEST(TriggeredCamera, AChainThatIsAdmittedAgainTellsOfThePartsThatWereLostBeforeItWasRevoked) {
   for (const std::uint64_t seed : {1046, 2114, 2138, 2170}) suffer_faults(Wiring::one_host, seed);
 }

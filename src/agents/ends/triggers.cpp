@@ -102,14 +102,15 @@ void Triggers::send(const Turn& turn, Frame frame) {
 }
 
 // Two hosts that both get a picture must agree whose it is, whatever their phases. So it goes by the latest time at
-// which the frame would get its instance.
-bool Triggers::is_served_here(const Camera& camera, Micros taken_us) const {
+// which the frame would get its instance, behind the rest of its burst, whichever host has taken that.
+bool Triggers::falls_to_this_host(Camera& camera, Micros taken_us) const {
   const Micros period_us = camera.spec->period_us;
+  camera.latest_us =
+      std::min(std::max(camera.latest_us, taken_us) + period_us, taken_us + camera.spec->trigger.burst * period_us);
   if (now_.plant > camera.last.name_us + kOutlastsTurns &&
       (now_.plant < camera.first_turn_us - period_us || now_.plant > camera.first_turn_us + kOutlastsTurns))
     return false;
-  const Micros latest_us = taken_us + period_us * static_cast<Micros>(camera.queue.frames() + 1);
-  return stints_.window_of(camera.spec->id, {camera.device, true}, latest_us).has_value();
+  return stints_.window_of(camera.spec->id, {camera.device, true}, camera.latest_us).has_value();
 }
 
 void Triggers::on_push(attachment::Push push) {
@@ -117,7 +118,7 @@ void Triggers::on_push(attachment::Push push) {
   const auto found = cameras_.find(key_of(source));
   // A camera's own clock may be a little ahead.
   const Micros taken_us = now_.plant - std::clamp<Micros>(now_.local - micros(push.taken), 0, kLongestGap);
-  if (found == cameras_.end() || !is_served_here(found->second, taken_us))
+  if (found == cameras_.end() || !falls_to_this_host(found->second, taken_us))
     return host_.answer_push(source, Uptake::not_running);
   Camera& camera = found->second;
   host_.answer_push(source, camera.queue.push(*camera.spec, std::move(push), taken_us));

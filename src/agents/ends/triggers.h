@@ -60,11 +60,12 @@ class Triggers {
     std::deque<Turn> turns;  // those that are open, and the last before them
     Instance last;
     Micros first_turn_us = -kNever;  // on the grant that has last been started
+    Micros latest_us = -kNever;      // by when the last frame that was pushed gets its instance, here or elsewhere
   };
 
   static Key key_of(const Flow& flow, std::size_t place);
   static Key key_of(const attachment::Program& source);
-  [[nodiscard]] bool is_served_here(const Camera& camera, Micros taken_us) const;
+  bool falls_to_this_host(Camera& camera, Micros taken_us) const;
   void share(Turn& turn, const Flow& flow, const protocol::Frame& frame);
   // Answers the turns that have a frame, and those up to that instance in any case.
   void answer(Key key, Camera& camera, Micros over_us = -kNever);
