@@ -46,10 +46,12 @@ class SessionsTest : public testing::Test {
   controller::SessionId session_ = 0;
   std::vector<std::optional<std::string>> frames_;
   Micros last_beat_us_ = 0;
-  Sessions sessions_{2, 1, cuts_, loop_, [this](const Sessions::Arrival& arrival) {
-                       session_ = arrival.session;
-                       frames_.push_back(arrival.frame);
-                       if (arrival.beat) last_beat_us_ = arrival.beat->local_us;
+  Sessions sessions_{2, 1, cuts_, loop_, [this](std::span<const Sessions::Arrival> arrivals) {
+                       for (const Sessions::Arrival& arrival : arrivals) {
+                         session_ = arrival.session;
+                         frames_.push_back(arrival.frame);
+                         if (arrival.beat) last_beat_us_ = arrival.beat->local_us;
+                       }
                      }};
   net::Listener listener_{loop_, {"127.0.0.1", 0}, net::Credentials(issuer_.controller(0, {})), [this](net::Channel) {
                             return sessions_.route();
