@@ -48,4 +48,4 @@ A stage on its camera's host gets no fallback, since the host is `exposed` anywa
 | Say `protection_missing` | That means that something can be restored. It would need attention for ever, and repairs would keep trying. |
 | **Say what a dead host costs, and count such chains apart** | `host_loss` is worked out from the grants when a status is written, so nothing is stored. |
 
-Real protection needs a camera that sends to two hosts, or a handover that needs no controller. Neither is built.
+Thin streams [have since left their hosts](hosted-plans.md#protection-off-the-host). Real protection needs a camera that sends to two hosts, or a handover that needs no controller. Neither is built.
