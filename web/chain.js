@@ -75,6 +75,7 @@ function provenOf(chain) {
   if (carriers.length === 0) return "–";
   const isDegraded = chain.problems.some(({ kind }) => kind === "on_degraded_links");
   if (isDegraded || breachesOf(carriers[0]).length > 0) return html("span", { class: "broken" }, "the proof does not hold");
+  if (carriers[0].unmeasured) return "unmeasured";
   return odds(Math.max(...(carriers[0].sinks ?? [carriers[0]]).map((sink) => sink.miss_bound)));
 }
 

@@ -12,6 +12,14 @@ class MeasureHost(harness.TestCase):
         self.assertNotIn("not_timed", done.stderr)
         return json.loads(done.stdout)
 
+    def test_its_pauses_make_a_profile_that_says_how_many_samples_a_proof_needs(self):
+        done = subprocess.run([harness.BINARY, "measure-host", "--pauses", "1", "-o", "json"], capture_output=True,
+                              encoding="utf-8", timeout=3 * harness.PATIENCE_S, check=True)
+        found = json.loads(done.stdout)
+        self.assertEqual((found["samples"], found["enough"]), (1000, False))
+        self.assertGreater(found["samples_needed"], 100_000)
+        self.assertGreater(found["jitter"]["host"]["table"][-1][1], 0)
+
     def test_it_times_the_real_code_on_the_cores_that_it_may_use(self):
         costs = self.measured("taskset", "-c", str(min(os.sched_getaffinity(0))))
         machine = costs["machine"]

@@ -87,8 +87,9 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
     // A link's delay may be added only after its parcels have been read.
     const bool came_in_time = came_us + kReading + kClockCorrection <= booking.from_us && came_us >= 0 &&
                               !has_had(Breakdowns::Kind::bad_link, world_.now() - age_us);
-    const bool is_calm = call.calm_since < call.at - age_us - kAftermath &&
-                         !has_had(Breakdowns::Kind::clock_step, world_.now() - kSecond);
+    if (jump_us > kClockCorrection) jumped_at_[node] = world_.now();
+    const bool is_calm =
+        call.calm_since < call.at - age_us - kAftermath && jumped_at_[node] < world_.now() - age_us - kAftermath;
     if (age_us < booking.from_us - kClockCorrection) {
       world_.count("early calls held against their bookings");
       world_.require(age_us + call.run_time <= booking.until_us, "an early call for {} ends {} us after its booking",

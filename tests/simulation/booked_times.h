@@ -55,6 +55,7 @@ class BookedTimes {
   std::map<std::tuple<std::string, NodeIndex, std::size_t>, std::optional<Booking>> bookings_;
   std::map<std::pair<std::string, std::string>, Micros> holds_us_;  // by chain and sink: the least of any grant
   std::map<NodeIndex, std::vector<Use>> uses_;                      // recent ones
+  std::map<NodeIndex, Micros> jumped_at_;                           // when that offset last changed
   std::map<NodeIndex, Micros> offsets_us_;  // of each agent's plant time from the world's, at its last call
 };
 

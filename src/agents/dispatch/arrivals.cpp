@@ -51,12 +51,12 @@ bool Arrivals::take(std::string_view from, const Parcel& parcel, Micros came_us)
       deadline_of(*flow, head.label) < now.plant - dataplane::kMaxCatchUp ||
       protocol::first_release(flow->grant(), frame.release_us) != frame.release_us)
     throw DecodeError("a parcel is of no current instance");
-  if (const std::optional<Lapse>& lapse = head.label.lapse;
-      lapse && (lapse->place >= flow->places.size() || lapse->fate == Fate::on_time))
+  if (parcel.lapse && (parcel.lapse->place >= flow->places.size() || parcel.lapse->fate >= Fate::on_time))
     throw DecodeError("a parcel's lapse makes no sense");
 
   for (Message& message : messages_ended_by(*flow, parcel)) {
     const Flow* own = table_.flow_at_place(message.label.frame);
+    if (own == flow) message.lapse = parcel.lapse;
     if (own != nullptr && own->places[message.label.frame.hop].entry != nullptr &&
         (entry->is_one_way || !parts_.injector.is_lost_on(*entry)))
       dispatcher_.cross(*own, std::move(message), came_us + head.injected_us + entry->delay_us);

@@ -209,7 +209,7 @@ void Dispatcher::depart(Flow& flow, Depart task) {
   if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
   if (task.start == Depart::given_up) {
-    if (task.message.label.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
+    if (task.message.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
     forwarder_.joins().take(task.held.frame);
     task.message.drop(Fate::host_lag);
     return pass_news(flow, std::move(task.message));
@@ -279,6 +279,7 @@ void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
     ++report_.counters.messages_sent;
     Message beyond{label_beyond(flow, task, table_.slot_us()), std::move(task.message.payload), task.message.lineage};
     beyond.manifest = std::move(task.message.manifest);
+    beyond.lapse = task.message.lapse;
     return cross(flow, std::move(beyond), now_.plant + injector_.delay_on(port, task.held.due_us));
   }
   SendMore more = exits_.prepare(flow, std::move(task), has_own_slots);
@@ -297,7 +298,7 @@ void Dispatcher::send(Flow& flow, SendMore task) {
   bool has_time = now_.plant <= task.send.until_us;
   if (now_.plant > task.lapses_us) {
     note_own_lateness(task.news, std::exchange(task.lapses_us, kNever));
-    task.send.head.label.lapse = task.news.label.lapse;
+    task.send.lapse = task.news.lapse;
     has_time = has_time && (task.send.pacing || links_.place_rest(flow, task));
     if (const Micros at_us = task.send.pieces.front().at_us; has_time && at_us > now_.plant)
       return agenda_.add(at_us, std::move(task));
@@ -306,8 +307,7 @@ void Dispatcher::send(Flow& flow, SendMore task) {
   if (kind == Sender::Progress::waits) return agenda_.add(next_us, std::move(task));
   note_sent(flow, frame);
   if (kind == Sender::Progress::sent) return;
-  if (!task.news.label.lapse || task.news.label.lapse->fate == Fate::host_lag)
-    shedder_.note_loss(Shedder::timers, now_.local);
+  if (!task.news.lapse || task.news.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
   task.news.drop(Fate::host_lag);
   pass_news(flow, std::move(task.news));
 }

@@ -95,6 +95,7 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
     // By the end of the slots the sibling has sent all of its pieces.
     if (!leg.is_paced) send.pieces = {{task.held.due_us, 0}};
   }
+  send.lapse = task.message.lapse;
   send.payload = std::exchange(task.message.payload, {});
   return {std::move(task.message), task.held, std::move(send), task.start == Depart::late ? kNever : task.until_us};
 }

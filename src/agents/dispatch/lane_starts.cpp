@@ -87,7 +87,8 @@ void LaneStarts::lose_claim(const Flow& flow, Job& job, Fate cause) {
   const Frame& frame = job.task.held.frame;
   job.standing = Standing::late;
   job.is_crowded_out = cause == Fate::overran;
-  job.task.message.note_lapse(frame.hop + 1, cause, job.task.until_us, now_.plant);
+  // If it gets a call after all, its program is not at fault.
+  job.task.message.note_lapse(frame.hop + 1, job.is_crowded_out ? Fate::jitter : cause, job.task.until_us, now_.plant);
   room_.give_back(flow, frame);
 }
 

@@ -318,7 +318,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (!is_alive) word.hop = hop_text(flow, message);
   if (const Micros hold_us = hold_of(flow, place, fabric_.timing().slot_us); hold_us > 0)
     word.deliver_us = frame.name_us + (flow.holding.spec->trigger ? label.exposure_us.value_or(0) : 0) + hold_us;
-  if (label.lapse) word.lapsed_on = dataplane::drop_at(flow, label.lapse->place, label.frame, {}).hop;
+  if (message.lapse) word.lapsed_on = dataplane::drop_at(flow, message.lapse->place, label.frame, {}).hop;
   if (is_stale) word.receipt->fate = Fate::no_grant;
   if (keeper != nullptr) std::tie(word.holding, word.states) = std::pair(flow.holding, std::move(states));
   if (message.is_alive() && !are_unrivalled(word.states)) {

@@ -24,7 +24,7 @@ Mishap mishap_of(Fate fate, bool is_source) {
 
 // A frame that is dropped for being late is put down to the hop on which it fell behind.
 Drop drop_at_lapse(const Flow& flow, Message& message) {
-  const auto [place, fate, due_us, came_us] = *message.label.lapse;
+  const auto [place, fate, due_us, came_us] = *message.lapse;
   const hollowmere::Message made = flow.places[place].message;
   message.drop(fate);
   message.label.culprit = is_from_source(made) ? 0 : stage_of(made) + 1;
@@ -41,7 +41,7 @@ Drop drop_at_lapse(const Flow& flow, Message& message) {
 }  // namespace
 
 void DropNotes::note(const Flow& flow, Message& message, Drop drop) {
-  if (message.label.lapse && (drop.mishap == Mishap::came_late || drop.mishap == Mishap::agent_late))
+  if (message.lapse && (drop.mishap == Mishap::came_late || drop.mishap == Mishap::agent_late))
     drop = drop_at_lapse(flow, message);
   message.dropped_on = drop.hop;
   // Its sink counts it in the cycle for which the source was called.

@@ -59,7 +59,6 @@ struct Label {
   JoinInputs inputs;
   // When its picture was taken, counted from `taken_us`, if its source has said so. After a join, that of the oldest.
   std::optional<std::int32_t> exposure_us;
-  std::optional<Lapse> lapse;
   PACKED_FIELDS;
 };
 
@@ -86,6 +85,7 @@ struct Message {
   Lineage lineage;
   std::optional<protocol::HopEnds> dropped_on;  // a parcel with only news has this after its empty payload
   std::string manifest;                         // of a triggered chain (frames/manifest.h); it goes on with the news
+  std::optional<Lapse> lapse;
 
   [[nodiscard]] bool is_alive() const { return label.frame.fate == Fate::on_time; }
   [[nodiscard]] bool is_nothing() const { return is_alive() && label.content != Content::frame; }
@@ -104,7 +104,7 @@ struct Message {
     const auto age_at = [&](Micros us) {
       return static_cast<std::int32_t>(std::clamp<Micros>(us - label.frame.release_us, 0, INT32_MAX));
     };
-    if (!label.lapse) label.lapse = {static_cast<std::uint16_t>(place), fate, age_at(due_us), age_at(came_us)};
+    if (!lapse) lapse = {static_cast<std::uint16_t>(place), fate, age_at(due_us), age_at(came_us)};
   }
 };
 

@@ -226,9 +226,10 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
   TurnStates states(flow, stage, inputs, witness_);
   const std::size_t returns = flow.holding.spec->stages[stage].state_bytes > 0 ? 1 : 0;
   if (returns > 0 && !inputs.empty()) {
-    const Label label = message.label;
-    (message = inputs.front()).label.frame = label.frame;
-    if (label.lapse) message.label.lapse = label.lapse;
+    const protocol::Frame frame = message.label.frame;
+    const std::optional<Lapse> lapse = message.lapse;
+    (message = inputs.front()).label.frame = frame;
+    if (lapse) message.lapse = lapse;
   }
   if (frame_inputs_of(*flow.holding.spec, stage).size() > 1) message.label.inputs = join_inputs_of(flow, stage, inputs);
   if (inputs.size() > 1 && keep_one_instance(message, inputs) + returns < flow.legs[hop].needed)
@@ -370,6 +371,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                      .states = std::move(states),
                      .spec = flow.holding.spec,
                      .manifest = message.manifest};
+  calls_.at(tags_).earlier_lapse = message.lapse;
   if (!is_source) conduct_.note_frame(calls_.at(tags_).job(), now.plant);
   if (window.is_withheld) calls_.at(tags_).called_us = window.start_us;
   if (window.is_withheld || now.plant >= window.finish_us) return on_done({.tag = tags_, .cause = Cause::overran}, now);
@@ -566,7 +568,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   if (done.has_died && done.was_killed && excuse_kill(call, now)) done.has_died = false;
   call.fate = fate_of(done.cause, is_host_to_blame(call, now));
   call.answered_us = now.plant;
-  if (call.fate == Fate::on_time && now.plant > call.finish_us)
+  // The answer may have waited for this host to read it.
+  if (call.fate == Fate::on_time && call.called_us + micros(done.run_time.value_or(Duration())) > call.finish_us)
     call.lapse = fate_of(Cause::overran, is_host_to_blame(call, now));
   call.grip = done.is_at_work && !done.is_unread ? Grip::overdue : Grip::none;
   if (done.is_at_work) {
@@ -668,10 +671,11 @@ void Calls::answer(const Call& call, const Label& asked) {
   const Content content = is_source && (call.is_nothing || call.fate != Fate::on_time) ? Content::no_frame
                           : call.is_nothing                                            ? Content::stage_skip
                                                                                        : Content::frame;
-  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us, asked.lapse};
+  const Label label{frame, call.taken_us, call.key.stage, content, asked.inputs, call.exposure_us};
   Answered& answered = answered_.emplace_back(
       Answered{{label, call.output, call.lineage.lent(call.grant, frame.grant, call.behind)}, is_source});
   answered.message.manifest = call.manifest;
+  if (frame.grant == call.grant) answered.message.lapse = call.earlier_lapse;
   if (call.lapse)
     answered.message.note_lapse(is_source ? frame.hop : frame.hop + 1, *call.lapse, call.finish_us, call.answered_us);
 }

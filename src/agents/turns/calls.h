@@ -192,7 +192,8 @@ class Calls {
     Observation subject;                    // names its entry of a checklist
     absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
     std::optional<Fate> fate;
-    std::optional<Fate> lapse;  // its answer has come after `finish_us`, and would have counted as that
+    std::optional<Lapse> earlier_lapse;  // of its input
+    std::optional<Fate> lapse;           // its answer has come after `finish_us`, and would have counted as that
     Micros answered_us = 0;
     bool is_nothing = false;
     attachment::Buffer output;

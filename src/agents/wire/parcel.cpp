@@ -16,6 +16,9 @@ Parcel read_parcel(std::string_view bytes) {
     parcel.manifest = std::exchange(parcel.payload, frame.fate == Fate::on_time ? decoder.get<std::string_view>() : "");
     if (parcel.manifest.size() > kMostManifestBytes) throw DecodeError("a manifest is too long");
   }
+  // A lapse stands between the two.
+  if (frame.fate == Fate::on_time && !decoder.done())
+    parcel.lapse = decode<Lapse>(std::exchange(parcel.payload, decoder.get<std::string_view>()));
   if (frame.fate != Fate::on_time && !decoder.done()) parcel.dropped_on = decoder.get<protocol::HopEnds>();
   if (!is_instant(frame.release_us) || !is_instant(frame.age_us) || !is_instant(head.label.taken_us) ||
       frame.fate > Fate::on_time || head.injected_us < 0 || head.injected_us > kMostInjected || !decoder.done())

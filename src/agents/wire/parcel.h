@@ -12,7 +12,8 @@ struct Parcel {
   ParcelHead head;
   std::string_view payload;
   std::optional<protocol::HopEnds> dropped_on;
-  std::string manifest;        // only a message's first parcel has it
+  std::string manifest;  // only a message's first parcel has it
+  std::optional<Lapse> lapse;
   attachment::Buffer message;  // of its whole message, if the payload has been put in its place there
 };
 

@@ -25,7 +25,8 @@ Sender::Progress Sender::send_piece(Send& send, const Exit& exit, const Moment& 
   send.pieces.erase(send.pieces.begin());
   do {
     const std::size_t count = std::min(end - head.offset, kMostParcelPayload);
-    transmit(exit, head, send.payload.bytes().subspan(head.offset, count), now, std::exchange(send.manifest, {}));
+    transmit(exit, head, send.payload.bytes().subspan(head.offset, count), now, std::exchange(send.manifest, {}),
+             send.lapse);
     head.offset += count;
   } while (head.offset < end);
   return send.pieces.empty() ? Progress{} : Progress{Progress::waits, send.pieces.front().at_us};
@@ -51,7 +52,7 @@ Sender::Progress Sender::send_paced(Send& send, const Exit& exit, const Moment& 
   if (const std::int64_t packets = pacer.packets_allowed(pace, now.local); packets > 0) {
     const std::size_t room = packets * body_bytes(exit.route.mtu) - kSealOverheadBytes;
     const std::size_t count =
-        write_head(exit, head, std::exchange(send.manifest, {}), bytes.size() - head.offset, now, room);
+        write_head(exit, head, std::exchange(send.manifest, {}), send.lapse, bytes.size() - head.offset, now, room);
     network_.send(exit.to, exit.route, head_, bytes.subspan(head.offset, count));
     pacers_.charge(shared, pace, parcel_wire_bytes(head_.size() + count, exit.route.mtu), now.local);
     head.offset += count;
@@ -71,14 +72,16 @@ Sender::Progress Sender::send_paced(Send& send, const Exit& exit, const Moment& 
 }
 
 // The payload follows the head as a string would, after its length.
-std::size_t Sender::write_head(const Exit& exit, ParcelHead head, std::string_view manifest, std::size_t bytes,
-                               const Moment& now, std::size_t room) {
+std::size_t Sender::write_head(const Exit& exit, ParcelHead head, std::string_view manifest,
+                               const std::optional<Lapse>& lapse, std::size_t bytes, const Moment& now,
+                               std::size_t room) {
   head.link = exit.link;
   if (exit.counts_losses) head.number = traffic_.number_next(exit.port, exit.queue, now.local);
   head_.clear();
   Encoder encoder(head_);
   encoder.put(head);
-  if (!manifest.empty()) encoder.put(manifest);
+  if (!manifest.empty() || lapse) encoder.put(manifest);
+  if (lapse) encoder.put(encode(*lapse));
   // It fills the room to the byte, since only full packets can be followed by others in one write.
   const std::size_t length_bytes = room - head_.size() - 2 < 1 << 14 ? 2 : 3;
   bytes = std::min({bytes, kMostParcelPayload, room - head_.size() - length_bytes});
@@ -89,14 +92,14 @@ std::size_t Sender::write_head(const Exit& exit, ParcelHead head, std::string_vi
 }
 
 void Sender::transmit(const Exit& exit, const ParcelHead& head, std::span<const std::byte> bytes, const Moment& now,
-                      std::string_view manifest) {
-  write_head(exit, head, manifest, bytes.size(), now);
+                      std::string_view manifest, const std::optional<Lapse>& lapse) {
+  write_head(exit, head, manifest, lapse, bytes.size(), now);
   network_.send(exit.to, exit.route, head_, bytes);
 }
 
 // The hop follows the head, so that a frame which is on time carries no byte for it.
 void Sender::transmit_news(const Exit& exit, const Message& message, const Moment& now) {
-  write_head(exit, {.label = message.label, .lineage = message.lineage}, message.manifest, 0, now);
+  write_head(exit, {.label = message.label, .lineage = message.lineage}, message.manifest, {}, 0, now);
   if (message.dropped_on) Encoder(head_).put(*message.dropped_on);
   network_.send(exit.to, exit.route, head_, {});
 }

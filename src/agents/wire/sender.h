@@ -38,6 +38,7 @@ struct Send {
   std::optional<Pacing> pacing;  // of a segment, whose one piece leaves as fast as the pacer allows
   Micros until_us = 0;           // after which it is of no use to the next hop
   std::string manifest;          // until the first parcel has left
+  std::optional<Lapse> lapse;
 };
 
 class Sender {
@@ -55,7 +56,7 @@ class Sender {
   Progress advance(Send& send, const Exit& exit, const Moment& now);
   // These two need no slots. They send one parcel at once.
   void transmit(const Exit& exit, const ParcelHead& head, std::span<const std::byte> bytes, const Moment& now,
-                std::string_view manifest = {});
+                std::string_view manifest = {}, const std::optional<Lapse>& lapse = {});
   void transmit_news(const Exit& exit, const Message& message, const Moment& now);
   // A parcel of no grant, which shows the far end whether the link carries any.
   void transmit_test(const Exit& exit, const Moment& now);
@@ -68,8 +69,9 @@ class Sender {
   Progress send_piece(Send& send, const Exit& exit, const Moment& now);
   Progress send_paced(Send& send, const Exit& exit, const Moment& now);
   // Encodes it into `head_`, and returns how many of so many bytes fit behind it in a parcel with that room.
-  std::size_t write_head(const Exit& exit, ParcelHead head, std::string_view manifest, std::size_t bytes,
-                         const Moment& now, std::size_t room = SIZE_MAX);
+  std::size_t write_head(const Exit& exit, ParcelHead head, std::string_view manifest,
+                         const std::optional<Lapse>& lapse, std::size_t bytes, const Moment& now,
+                         std::size_t room = SIZE_MAX);
 
   Network& network_;
   Traffic& traffic_;

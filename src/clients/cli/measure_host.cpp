@@ -1,6 +1,11 @@
 #include <boost/json/parse.hpp>
+#include <chrono>
+#include <thread>
 
+#include "analysis/histogram.h"
+#include "base/machine.h"
 #include "cli/command.h"
+#include "cli/profile.h"
 #include "cli/terminal.h"
 #include "format/machines.h"
 #include "model/carry.h"
@@ -9,7 +14,29 @@
 namespace hollowmere::cli {
 namespace {
 
+// A thread like an agent's carrier is to wake each millisecond. Each time that a pause covers is a sample, since a
+// frame may fall due at any of them.
+measured::Delays time_pauses(std::int64_t seconds) {
+  constexpr int kCarriersPriority = 20;
+  const bool is_real_time = ask_for_real_time(kCarriersPriority);
+  analysis::Histogram lateness;
+  const auto begin = std::chrono::steady_clock::now();
+  for (std::int64_t tick = 1; tick <= 1'000 * seconds; ++tick) {
+    const auto due = begin + std::chrono::milliseconds(tick);
+    std::this_thread::sleep_until(due);
+    lateness.add(std::chrono::ceil<std::chrono::microseconds>(std::chrono::steady_clock::now() - due).count());
+  }
+  return {.series = {lateness.series()},
+          .reading = is_real_time ? "this machine's pauses" : "this machine's pauses, with no real-time priority"};
+}
+
 int measure_host(const Arguments& arguments) {
+  if (arguments.has("--pauses")) {
+    // One host may take a frame in, run its stage and send the result.
+    constexpr std::int64_t kHops = 3;
+    print_profile(time_pauses(arguments.integer("--pauses", 1, 86'400)), "host", 0.95, kHops, arguments.json());
+    return kOk;
+  }
   // Scripts for release 0.6.0 give it.
   if (arguments.has("--seconds")) (void)arguments.number("--seconds", 0.5, 600);
   const Machine machine = self_timing::time_this_machine({}, true);
@@ -49,7 +76,8 @@ const Registration kMeasureHost({
     "On this machine",
     "measure-host",
     "Show how many real frames an agent can carry on this machine",
-    {{"--seconds", "Has no effect any more"}},
+    {{"--pauses", "Instead, watch this machine's pauses for so many seconds, and print them as a jitter profile"},
+     {"--seconds", "Has no effect any more"}},
     measure_host,
 });
 

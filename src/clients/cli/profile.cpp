@@ -1,3 +1,5 @@
+#include "cli/profile.h"
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,7 +13,6 @@
 #include "format/fields.h"
 #include "format/text.h"
 #include "format/write.h"
-#include "measured/delays.h"
 
 namespace hollowmere::cli {
 namespace {
@@ -80,27 +81,6 @@ measured::Delays ask_cluster(const Arguments& arguments) {
   return delays;
 }
 
-Finding examine(const Arguments& arguments) {
-  if (arguments.has("FILE") == arguments.has("--measured")) throw InputError("give either a FILE or --measured");
-  for (const char* option : {"--only", "--pool", "--recent"}) {
-    if (arguments.has(option) && arguments.has("FILE"))
-      throw InputError(fmt::format("{} goes with --measured", option));
-  }
-  Finding finding{.profile = {.name = arguments.text("--name")},
-                  .confidence = arguments.number("--confidence", 0.5, 0.999999),
-                  .samples = analysis::kMaxSamples,
-                  .hops = arguments.integer("--hops", 1, 1'000)};
-  if (const char* fault = format::name_fault(finding.profile.name)) throw InputError(fmt::format("--name {}", fault));
-
-  const measured::Delays delays = arguments.has("FILE") ? read_file(arguments) : ask_cluster(arguments);
-  finding.profile.table = analysis::bound_tail(delays.series, finding.confidence);
-  finding.reading = delays.reading;
-  for (const analysis::Series& series : delays.series) finding.samples = std::min(finding.samples, series.samples());
-  finding.samples_needed =
-      analysis::samples_needed(kMaxMiss / static_cast<double>(finding.hops), finding.confidence, delays.series.size());
-  return finding;
-}
-
 void print_for_a_program(const Finding& finding, const std::string& member) {
   const std::string facts = json_text({{"samples", finding.samples},
                                        {"enough", finding.provable_hops() >= finding.hops},
@@ -131,10 +111,17 @@ void print_for_a_person(const Finding& finding, const std::string& member) {
 int profile(const Arguments& arguments) {
   if (arguments.has("--run-times") || arguments.has("--program"))
     return profile_run_times(arguments, hints_of(arguments));
-  const Finding finding = examine(arguments);
-  std::string member;
-  format::write_profile(member, finding.profile);
-  (arguments.json() ? print_for_a_program : print_for_a_person)(finding, member);
+  if (arguments.has("FILE") == arguments.has("--measured")) throw InputError("give either a FILE or --measured");
+  for (const char* option : {"--only", "--pool", "--recent"}) {
+    if (arguments.has(option) && arguments.has("FILE"))
+      throw InputError(fmt::format("{} goes with --measured", option));
+  }
+  const std::string name = arguments.text("--name");
+  const double confidence = arguments.number("--confidence", 0.5, 0.999999);
+  const std::int64_t hops = arguments.integer("--hops", 1, 1'000);
+  if (const char* fault = format::name_fault(name)) throw InputError(fmt::format("--name {}", fault));
+  print_profile(arguments.has("FILE") ? read_file(arguments) : ask_cluster(arguments), name, confidence, hops,
+                arguments.json());
   return kOk;
 }
 
@@ -166,4 +153,20 @@ const Registration kProfile({
 });
 
 }  // namespace
+
+void print_profile(const measured::Delays& delays, std::string name, double confidence, std::int64_t hops,
+                   bool as_json) {
+  Finding finding{.profile = {.name = std::move(name), .table = analysis::bound_tail(delays.series, confidence)},
+                  .reading = delays.reading,
+                  .confidence = confidence,
+                  .samples = analysis::kMaxSamples,
+                  .hops = hops,
+                  .samples_needed =
+                      analysis::samples_needed(kMaxMiss / static_cast<double>(hops), confidence, delays.series.size())};
+  for (const analysis::Series& series : delays.series) finding.samples = std::min(finding.samples, series.samples());
+  std::string member;
+  format::write_profile(member, finding.profile);
+  (as_json ? print_for_a_program : print_for_a_person)(finding, member);
+}
+
 }  // namespace hollowmere::cli

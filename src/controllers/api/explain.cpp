@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "analysis/declared_jitter.h"
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
 #include "api/ages.h"
@@ -166,6 +167,8 @@ void add_grant(Object& out, const Surroundings& around, const Chain& chain, cons
   const std::vector<analysis::Breakdown> sinks = analysis::explain(plant, *holding.spec, grant);
   out.add("phase", name_of(holding.phase)).add("release_us", grant.release_us);
   if (ledger::rank(around.tables, chain, holding).own_grade >= ledger::Grade::suspect) out.add("cut_off", true);
+  if (holding.spec->attached && !analysis::has_declared_jitter(plant, *holding.spec, grant))
+    out.add("unmeasured", true);
   add_hosts(out, plant, grant);
   if (!sinks.empty()) add_path(out, around, holding, sinks.front());
   if (!has_graph_form(*holding.spec)) return;
