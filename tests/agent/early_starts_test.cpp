@@ -137,6 +137,20 @@ TEST_F(EarlyStarts, AJobThatCanOnlyHarmOthersIsMerelyTriedUntilItIsSoundAgain) {
   EXPECT_EQ(starts_of("slow").size(), kSecond / kPeriod);
 }
 
+// Its own booking has room for the overrun, but the other chain's, which shares its process, has none.
+TEST_F(EarlyStarts, AnOverrunWithinItsOwnAllowanceForfeitsOnceItHarmsAnother) {
+  const auto share = [](Grant&, Spec& spec) { spec.stages[0].program = "p"; };
+  admit(changed(job("slow", 0, {4, 4, 1}, 70), share));
+  admit(changed(job("tight", 1'000, {12, 4, 1}, 17), share));
+  carriers.set_processes(kEdge1, {Role::stage, "edge1", "p"}, 1);
+  run_us = {{"slow", 4'000}, {"tight", 400}};
+  rig.run(20 * kPeriod);
+  carriers.heard.clear();
+  run_afresh(kSecond);
+  EXPECT_THAT(starts_of("tight"), Each(testing::Le(4 * kSlot + kStep)));
+  EXPECT_THAT(carriers.heard, Each(testing::Field(&Carriers::Heard::is_intact, true)));
+}
+
 // The long job begins 45 ms early, in room that is then granted to another chain.
 TEST_F(EarlyStarts, ANewGrantDoesNotRunBeforeWorkInItsRoomHasEnded) {
   run_us["long"] = 30 * kMs;

@@ -167,8 +167,10 @@ std::vector<Depart> LaneStarts::take_lost(Queue& queue) {
     if (job.standing == Standing::ahead) return false;
     const Flow* flow = table_.flow_at_hop(job.task.held.frame);
     if (flow == nullptr) return true;
-    if (job.standing == Standing::due && now_.plant > stands_until(job))
+    if (job.standing == Standing::due && now_.plant > stands_until(job)) {
+      if (job.is_crowded_out) calls_.conduct().note_harm(flow->path[job.task.held.frame.hop + 1]);
       lose_claim(*flow, job, job.is_crowded_out ? Fate::overran : Fate::host_lag);
+    }
     if (now_.plant <= stands_until(job)) {
       watch(queue, job);
       return false;

@@ -571,6 +571,8 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
   // The answer may have waited for this host to read it.
   if (call.fate == Fate::on_time && call.called_us + micros(done.run_time.value_or(Duration())) > call.finish_us)
     call.lapse = fate_of(Cause::overran, is_host_to_blame(call, now));
+  if (call.batch && call.batch->had_no_lane && (call.lapse || done.cause == Cause::overran))
+    conduct_.note_harm(call.key.node);
   call.grip = done.is_at_work && !done.is_unread ? Grip::overdue : Grip::none;
   if (done.is_at_work) {
     if (call.batch) call.batch->overdue_until_us = now.plant + kAwaitOverrun;

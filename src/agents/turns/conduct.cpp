@@ -44,6 +44,11 @@ void Conduct::note_frame(const Job& job, Micros now) {
   if (!records_.empty()) last_frames_us_[job] = now;
 }
 
+void Conduct::note_harm(NodeIndex node) {
+  for (auto& [job, record] : records_)
+    record.has_harmed |= std::get<NodeIndex>(job) == node && record.overruns == kOverrunsToForfeit;
+}
+
 void Conduct::end_holds_on(NodeIndex node) {
   for (auto& [job, record] : records_) record.may_try |= std::get<NodeIndex>(job) == node;
 }
@@ -64,7 +69,7 @@ bool Conduct::needs_shelter(const Job& job, Micros period_us, Micros now) const 
 bool Conduct::keeps_overrunning(const Job& job, Micros spare_us) const {
   const auto found = records_.find(job);
   return found != records_.end() && found->second.overruns == kOverrunsToForfeit && found->second.calls_in_time == 0 &&
-         found->second.over_us > spare_us;
+         (found->second.over_us > spare_us || found->second.has_harmed);
 }
 
 bool Conduct::gets_a_try(const Job& job, Micros period_us, Micros now) {

@@ -29,6 +29,8 @@ class Conduct {
   void note(const Job& job, Micros over_us, bool was_alone, Micros now);
   // A real frame has come for the job, whether or not it gets a call.
   void note_frame(const Job& job, Micros now);
+  // An overrun on that node has made another frame miss its booking.
+  void note_harm(NodeIndex node);
   // Something has changed there, so each job may be tried at once.
   void end_holds_on(NodeIndex node);
 
@@ -36,7 +38,8 @@ class Conduct {
   [[nodiscard]] std::optional<Micros> excess_of(const Job& job) const;
   // Whether it is worth keeping a slow job away from that one. It is not if that is slow too, or has long had no frame.
   [[nodiscard]] bool needs_shelter(const Job& job, Micros period_us, Micros now) const;
-  // Whether the job's last overruns have been more than its booking has to spare.
+  // Whether the job's last overruns have been more than its booking has to spare, or have harmed another frame.
+  // The node's profile allows for less, but not on call after call.
   [[nodiscard]] bool keeps_overrunning(const Job& job, Micros spare_us) const;
   // Asked once for each frame of such a job. One keeps its claim from time to time, since on a full lane only that can
   // show that the job is sound again.
@@ -53,7 +56,8 @@ class Conduct {
     Micros excess_us = 0;            // the most of a call without batch mates
     Micros active_us = 0;            // when it last overran, or was tried
     Micros hold_us = 0;              // from then until the next try
-    bool may_try = false;            // at once
+    bool has_harmed = false;
+    bool may_try = false;  // at once
   };
 
   absl::flat_hash_map<Job, Record> records_;
