@@ -6,6 +6,8 @@ can do to all its neighbours.
 
 ## The design
 
+[Rings](rings.md) have since taken the records off the socket.
+
 A `SOCK_SEQPACKET` socket carries fixed records, and frames lie in sealed `memfd`s. The kernel keeps the records apart and reports
 a death at once, and no index, lock or counter lives in shared memory. Nothing that a program writes there is ever parsed.
 

@@ -99,6 +99,6 @@ Overload still costs the higher priority some frames: it takes three losses to b
 - **The default `carry_mbps` is still 2,500,** so none of this admits a chain more by itself. It cannot rise while the ledger does not know an agent's cores, and while one figure limits bytes and frames alike.
   Each agent should time itself at its start, and send three limits with its registration: frames and bytes sent for the carrier's thread, bytes received for the wire threads, and bytes copied for the copiers.
   The planners, the audit and `verify` then need those beside the plant, and a rule for an agent that comes back slower.
-- **Small frames cost what they did:** 40 control loops of a hosted device take 0.6 of a core. At 80 the thread is full, and most frames are late, since nothing sheds a hosted chain. A quarter of that time goes into waking the programs, and no function of ours has over 3%. That needs rings in shared memory.
+- **Small frames cost what they did:** 40 control loops of a hosted device take 0.6 of a core. At 80 the thread is full, and most frames are late, since nothing sheds a hosted chain. A quarter of that time goes into waking the programs, and no function of ours has over 3%. [Rings in shared memory](rings.md) followed, and gained less than we hoped.
 - **Sending is still on the carrier's thread.** A `Send` is ready for another, but that needs its own key, its own series of numbers, and [cancels](carrier-parts.md).
 - No real network card was used. With single packets over a bridge, one run of 12 Gbit/s had all frames on time, on 1.5 cores.

@@ -297,7 +297,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
                                                   for key, value in after[name].items()}) for name in groups}
     for name, use in used.items():
         print(f"{name}: {use['cores']:.2f} cores, busiest thread {busiest_of(use):.2f}, "
-              f"keeping awake {use['spin']:.2f}, {use['wakes']:.0f} wake-ups and {use['faults']:.0f} page faults a second")
+              f"keeping awake {use['spin']:.2f}, {use['wakes']:.0f} wake-ups and "
+              f"{use['faults']:.0f} page faults a second")
     print(f"host: {stolen / lasted / len(own):.2%} stolen, {stalls['ok']} stalls over 1 ms, the longest "
           f"{stalls['longest_us'] / 1000:.1f} ms, {bed.drops()} packets dropped by the bridge")
     if urgent:
