@@ -1,7 +1,7 @@
 // Shows where the time of one large failure goes. It runs a leader's repairs, its planner threads and its decider with
-// no network and no agents: verdicts come at their earliest, and a commit and a start take fixed times. Its clock moves
-// by each thread's processor time, as if each had a core, so a busy machine changes the result little.
-// The failure is the scenario's first, and the load is its puts at 0.
+// no network and no agents: verdicts come at their earliest, and a commit and a start take fixed times. Each has a
+// thread as in a controller, so it needs that many idle cores. Times are those of half, 90% and all of the chains. The
+// failure is the scenario's first, and the load is its puts at 0.
 //
 //   bench/failover/large_failures.py --write /tmp/cases
 //   repair_timeline /tmp/cases/halls-90 --planners 4 --rounds
@@ -9,22 +9,24 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <atomic>
-#include <cmath>
+#include <condition_variable>
 #include <ctime>
 #include <deque>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <map>
+#include <mutex>
 #include <thread>
 
+#include "admission/plan_request.h"
 #include "format/read.h"
+#include "job_pool/mirror.h"
 #include "ledger/decider.h"
 #include "ledger/grants/roster.h"
 #include "model/timers.h"
 #include "repair/rehearsal.h"
 #include "repair/service.h"
-#include "workload/plan_put.h"
 
 namespace hollowmere {
 namespace {
@@ -42,25 +44,42 @@ double thread_ms() {
   return 1e3 * static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_nsec);
 }
 
-// One thread's account.
-struct Core {
-  // Gives the time at which work that comes at `now` is done.
-  Duration run(Duration now, const std::function<void()>& work) {
-    const double began = thread_ms();
-    work();
-    const double took_ms = thread_ms() - began;
-    busy_ms += took_ms;
-    return free_at = std::max(free_at, now) + Duration(std::lround(1e3 * took_ms));
+// A thread that does its work in order.
+class Core {
+ public:
+  void post(std::function<void()> work) {
+    const std::scoped_lock lock(mutex_);
+    queue_.push_back(std::move(work));
+    has_work_.notify_one();
   }
 
-  Duration free_at{};
-  double busy_ms = 0;
+  // Its processor time so far, once all its work is done.
+  double busy_ms() {
+    std::promise<double> ms;
+    post([&] { ms.set_value(thread_ms()); });
+    return ms.get_future().get();
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    for (std::unique_lock lock(mutex_); has_work_.wait(lock, stop, [this] { return !queue_.empty(); }); lock.lock()) {
+      const std::function<void()> work = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      work();
+    }
+  }
+
+  std::mutex mutex_;
+  std::condition_variable_any has_work_;
+  std::deque<std::function<void()>> queue_;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 
 std::string spread_of(std::vector<double> ms) {
   if (ms.empty()) return "none";
   std::ranges::sort(ms);
-  return fmt::format("{} after {:.0f}/{:.0f}/{:.0f} ms", ms.size(), ms[ms.size() / 2], ms[ms.size() * 99 / 100],
+  return fmt::format("{} after {:.0f}/{:.0f}/{:.0f} ms", ms.size(), ms[ms.size() / 2], ms[ms.size() * 9 / 10],
                      ms.back());
 }
 
@@ -72,40 +91,43 @@ class Leader final : ledger::CommandLog {
         pool_(planners),
         prints_rounds_(prints_rounds) {
     for (job_pool::WorkerIndex index = 0; index < job_pool::lanes_of_workers(planners).size(); ++index)
-      workers_.push_back({job_pool::Worker(index)});
+      workers_.emplace_back(index);
     pool_.on_new_ledger(ledger_);
     repairs_.reset(ledger_);
-    tasks_ = pool_.take_tasks(0);
-    run_tasks();
-    for (Worker& worker : workers_) worker.core = {};
+    hand_out_tasks();
+    for (Worker& worker : workers_) worker.loading_ms = worker.core.busy_ms();
   }
 
-  void fail(const std::vector<PartIndex>& broken, bool ends_when_settled) {
+  void fail(const std::vector<PartIndex>& broken, Duration begins) {
     for (const auto& [condition, after] :
          {std::pair(Condition::suspect, kDetection), std::pair(Condition::down, timers::kDownAfter),
           std::pair(Condition::failed, timers::kFailAfter)}) {
       ledger::SetHealth set;
       for (const PartIndex part : repair::silenced_by(ledger_.plant(), broken))
-        set.verdicts.push_back({part, condition, since_us_});
-      events_.emplace(after, [this, set] { propose({set}, {}); });
+        set.verdicts.push_back({part, condition, since_us_ + micros(begins)});
+      at(begins + after, [this, set] { propose({set}, {}); });
     }
-    const auto is_over = [&] {
-      return out_.empty() &&
-             (ends_when_settled ? now_ > timers::kFailAfter : now_ >= timers::kPromise && repairs_.is_idle());
-    };
-    while (now_ < kLongestRun && !is_over()) {
-      now_ = std::max(now_, std::min(now_ + 1ms, events_.empty() ? kLongestRun : events_.begin()->first));
-      now_ = own_.run(now_, [this] {
-        while (!events_.empty() && events_.begin()->first <= now_) events_.extract(events_.begin()).mapped()();
-        repairs_.work(ledger_, HostTime(now_), true);
-        tasks_ = pool_.take_tasks(now_.count());
-      });
-      decide_proposals();
-      run_tasks();
-    }
+    last_failure_ = begins;
   }
 
-  void report() const {
+  void run(bool ends_when_settled) {
+    const auto is_over = [&] {
+      const Duration since = now() - last_failure_;
+      return out_.empty() &&
+             (ends_when_settled ? since > timers::kFailAfter : since >= timers::kPromise && repairs_.is_idle());
+    };
+    began_ = std::chrono::steady_clock::now();
+    own_ms_ = -thread_ms();
+    while (now() < kLongestRun && !is_over()) {
+      for (const std::function<void()>& event : await_events()) event();
+      repairs_.work(ledger_, HostTime(now()), true);
+      hand_out_tasks();
+    }
+    own_ms_ += thread_ms();
+    repairs_.reset(ledger_);
+  }
+
+  void report() {
     std::vector<double> running;
     std::vector<double> revoked;
     std::string by_priority;
@@ -118,7 +140,7 @@ class Leader final : ledger::CommandLog {
     for (const auto& [priority, count] : priorities) by_priority += fmt::format(" {}:{}", priority, count);
     std::string planners;
     for (std::size_t index = 0; index < pool_.width(job_pool::Lane::repair); ++index)
-      planners += fmt::format(" {:.0f}", workers_[index].core.busy_ms);
+      planners += fmt::format(" {:.0f}", workers_[index].core.busy_ms() - workers_[index].loading_ms);
     std::size_t lacking = 0;
     ledger_.tables().chains.for_each([&](const ChainPtr& chain) {
       lacking += chain && !chain->over() && (chain->protection_missing || chain->standby_missing) ? 1 : 0;
@@ -126,22 +148,57 @@ class Leader final : ledger::CommandLog {
     fmt::print("running: {}; revoked: {}; still out: {}; lacking protection: {}\n", spread_of(running),
                spread_of(revoked), out_.size(), lacking);
     fmt::print("revoked by priority:{}\n", by_priority);
-    fmt::print("{} entries, done after {:.0f} ms; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n",
-               rounds_, elapsed_ms(), own_.busy_ms, deciding_.busy_ms, planners);
+    fmt::print("{} entries with {} places; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n", rounds_,
+               places_, own_ms_, deciding_.busy_ms(), planners);
   }
 
  private:
   struct Worker {
+    explicit Worker(job_pool::WorkerIndex index) : planner(index) {}
+
     job_pool::Worker planner;
+    double loading_ms = 0;
     Core core;
-    std::vector<job_pool::Finished> finished;
   };
 
-  [[nodiscard]] double elapsed_ms() const { return static_cast<double>(now_.count()) / 1e3; }
+  // Since the failure.
+  [[nodiscard]] Duration now() const {
+    return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began_);
+  }
+  [[nodiscard]] double elapsed_ms() const { return static_cast<double>(now().count()) / 1e3; }
+
+  // From any thread.
+  void at(Duration time, std::function<void()> event) {
+    const std::scoped_lock lock(mutex_);
+    events_.emplace(time, std::move(event));
+    has_events_.notify_one();
+  }
+
+  std::vector<std::function<void()>> await_events() {
+    std::unique_lock lock(mutex_);
+    has_events_.wait_until(lock,
+                           began_ + std::min(now() + 1ms, events_.empty() ? kLongestRun : events_.begin()->first));
+    std::vector<std::function<void()>> due;
+    while (!events_.empty() && events_.begin()->first <= now())
+      due.push_back(std::move(events_.extract(events_.begin()).mapped()));
+    return due;
+  }
 
   void propose(ledger::Command command, Done done) override {
     if (const auto* repair = std::get_if<ledger::Repair>(&command.action)) note_round(*repair);
-    proposals_.emplace_back(std::move(command), std::move(done));
+    // The callback belongs to the controller's thread.
+    proposed_.push_back(std::move(done));
+    deciding_.post([this, command = std::move(command)] {
+      const auto effects = std::make_shared<std::vector<ledger::Effects>>();
+      effects->push_back(decider_.advance(since_us_ + now().count(), 0));
+      effects->push_back(decider_.decide(command));
+      at(now() + kCommit, [this, effects] {
+        apply(effects->front());
+        const ledger::Outcome outcome = apply(effects->back());
+        if (proposed_.front()) proposed_.front()({ledger::CommitResult::applied, outcome});
+        proposed_.pop_front();
+      });
+    });
   }
   void barrier(std::function<void()> done) override { done(); }
 
@@ -149,6 +206,7 @@ class Leader final : ledger::CommandLog {
     ++rounds_;
     const auto revocations =
         std::ranges::count_if(repair.items, [](const auto& item) { return bool(item.revocation); });
+    places_ += std::ssize(repair.items) - revocations;
     if (prints_rounds_)
       fmt::print("{:7.1f} ms: {} placed, {} revoked; {} out\n", elapsed_ms(), std::ssize(repair.items) - revocations,
                  revocations, out_.size());
@@ -164,7 +222,7 @@ class Leader final : ledger::CommandLog {
     }
     const std::vector<PartIndex> parts = effects.rare ? effects.rare->parts : std::vector<PartIndex>();
     pool_.on_parts(parts);
-    repairs_.on_parts(ledger_, parts, HostTime(now_));
+    repairs_.on_parts(ledger_, parts, HostTime(now()));
     return outcome;
   }
 
@@ -179,50 +237,21 @@ class Leader final : ledger::CommandLog {
     }
     for (const Holding& holding : chain.grants) {
       if (holding.phase != Phase::installing || !starting_.insert(holding.id).second) continue;
-      const Micros start_us = Cycles(*holding.grant).first_release(0, since_us_ + (now_ + kStart).count());
+      const Micros start_us = Cycles(*holding.grant).first_release(0, since_us_ + (now() + kStart).count());
       const ledger::Started started{chain.id(), holding.id, start_us + holding.grant->release_us};
-      events_.emplace(now_ + kStart, [this, started] { propose({started}, {}); });
+      at(now() + kStart, [this, started] { propose({started}, {}); });
     }
   }
 
-  void decide_proposals() {
-    for (auto& [command, done] : std::exchange(proposals_, {})) {
-      const auto effects = std::make_shared<std::vector<ledger::Effects>>();
-      const Duration decided_at = deciding_.run(now_, [&, &command = command] {
-        effects->push_back(decider_.advance(since_us_ + std::max(now_, deciding_.free_at).count(), 0));
-        effects->push_back(decider_.decide(command));
-      });
-      events_.emplace(decided_at + kCommit, [this, effects, done = std::move(done)] {
-        apply(effects->front());
-        const ledger::Outcome outcome = apply(effects->back());
-        if (done) done({ledger::CommitResult::applied, outcome});
-      });
-    }
-  }
-
-  // The jobs of one round share its groups out among them, so they must really run at once.
-  void run_tasks() {
-    const auto is_job = [](const job_pool::Task& task) { return std::holds_alternative<job_pool::task::Run>(task); };
-    std::atomic<std::ptrdiff_t> unready =
-        std::ranges::count_if(tasks_, [&](const auto& own) { return std::ranges::any_of(own, is_job); });
-    std::vector<std::jthread> threads;
-    for (std::size_t index = 0; index < tasks_.size(); ++index) {
-      if (tasks_[index].empty()) continue;
-      auto& worker = workers_[index];
-      threads.emplace_back([&, &own = tasks_[index]] {
-        for (job_pool::Task& task : own) {
-          if (is_job(task)) --unready;
-          while (is_job(task) && unready > 0) std::this_thread::yield();
-          worker.core.run(now_, [&] {
-            if (auto finished = worker.planner.run(std::move(task))) worker.finished.push_back(std::move(*finished));
-          });
-        }
-      });
-    }
-    threads.clear();
-    for (Worker& worker : workers_) {
-      for (job_pool::Finished& finished : std::exchange(worker.finished, {}))
-        events_.emplace(worker.core.free_at, [this, finished] { pool_.on_finished(finished); });
+  void hand_out_tasks() {
+    std::vector<std::vector<job_pool::Task>> tasks = pool_.take_tasks(0);
+    for (std::size_t index = 0; index < tasks.size(); ++index) {
+      for (job_pool::Task& task : tasks[index]) {
+        workers_[index].core.post([this, index, task = std::move(task)] {
+          if (const auto finished = workers_[index].planner.run(task))
+            at(now(), [this, finished] { pool_.on_finished(*finished); });
+        });
+      }
     }
   }
 
@@ -232,15 +261,18 @@ class Leader final : ledger::CommandLog {
   repair::Service repairs_{*this, pool_};
   const bool prints_rounds_;
   const Micros since_us_ = ledger_.tables().time_us;
-  Duration now_{};  // since the failure, on the controller's thread
+  std::chrono::steady_clock::time_point began_;
+  Duration last_failure_{};
   absl::flat_hash_set<std::string> out_;
   absl::flat_hash_map<std::string, double> settled_ms_;
   absl::flat_hash_set<GrantId> starting_;
   std::size_t rounds_ = 0;
+  std::ptrdiff_t places_ = 0;
+  double own_ms_ = 0;
+  std::deque<Done> proposed_;
+  std::mutex mutex_;
+  std::condition_variable has_events_;
   std::multimap<Duration, std::function<void()>> events_;  // for the controller's thread
-  std::vector<std::pair<ledger::Command, Done>> proposals_;
-  std::vector<std::vector<job_pool::Task>> tasks_;  // by worker
-  Core own_;
   Core deciding_;
   std::deque<Worker> workers_;
 };
@@ -252,8 +284,13 @@ ledger::Tables loaded(const std::filesystem::path& folder, const PlantPtr& plant
     job_pool::Progress progress;
     repair::Rehearsal rehearsal(ledger::genesis(plant, 1, true), progress);
     for (const Event& event : events) {
-      if (event.op == Event::Op::put && event.at_ms == 0)
-        rehearsal.apply({lab::plan_put(rehearsal.ledger(), rehearsal.planner(), event.chain)});
+      if (event.op != Event::Op::put || event.at_ms != 0) continue;
+      admission::Request request{.decide = {.steps = {ledger::Put{.spec = event.chain}}}};
+      read_ledger(rehearsal.ledger(), request);
+      request.explain = false;
+      for (const GrantPtr& grant : plan_request(rehearsal.planner(), request, progress))
+        rehearsal.planner().release(*grant);
+      rehearsal.apply({std::move(request.decide)});
     }
     rehearsal.pass_until(rehearsal.ledger().tables().time_us + 10 * kSecond);
     std::ofstream(kept, std::ios::binary) << ledger::encode_tables(rehearsal.ledger().tables());
@@ -279,6 +316,81 @@ void report_unhurried(const ledger::Tables& tables, const std::vector<PartIndex>
   fmt::print("\n");
 }
 
+// What the searches for the chains of one kind have come to. A kind is the start of an id.
+struct Searches {
+  int placed = 0;
+  int refused = 0;
+  double placed_ms = 0;
+  double refused_ms = 0;
+  double longest_ms = 0;
+};
+
+// The yardstick for revocations: all old room is free, and each chain has one whole search in its turn. Like any
+// repair, it keeps its phase where it can.
+void report_one_pass(const ledger::Tables& tables, const std::vector<PartIndex>& broken, bool prints_reasons) {
+  ledger::Ledger ledger(repair::scratch_copy(tables, true));
+  ledger::SetHealth set;
+  const std::vector<PartIndex> silent = repair::silenced_by(ledger.plant(), broken);
+  for (const PartIndex part : silent) set.verdicts.push_back({part, Condition::failed, tables.time_us});
+  std::vector<ChainPtr> hit = ledger.chains_on(silent);
+  absl::flat_hash_map<std::string, std::int32_t> phases;
+  for (const ChainPtr& chain : hit) phases[chain->id()] = chain->grants.front().grant->release_us;
+  ledger.apply({set});
+  for (ChainPtr& chain : hit) chain = ledger.find(chain->id());
+  std::erase_if(hit, [](const ChainPtr& chain) { return chain->state != State::displaced; });
+  std::ranges::sort(hit, {}, [](const ChainPtr& chain) { return std::pair(ledger::turn_of(*chain), chain->id()); });
+  planner::Planner planner = job_pool::planner_for(ledger.tables());
+  std::map<int, int> priorities;
+  std::map<std::string, Searches> kinds;
+  for (const ChainPtr& chain : hit) {
+    const ledger::Need need = need_of(ledger.tables(), *chain).value();
+    planner::PlanOptions options{.alone = true,
+                                 .may_lack = ends_to_spare(ledger.tables(), need),
+                                 .is_out = true,
+                                 .leaves_headroom = true,
+                                 .explain = false};
+    options.release_us = phases.at(chain->id());
+    const double began = thread_ms();
+    const planner::Plan plan = planner.plan(need.spec(), options);
+    const double took_ms = thread_ms() - began;
+    const auto* grants = std::get_if<job_pool::Grants>(&plan);
+    Searches& kind = kinds[chain->id().substr(0, chain->id().find('-'))];
+    ++(grants != nullptr ? kind.placed : kind.refused);
+    (grants != nullptr ? kind.placed_ms : kind.refused_ms) += took_ms;
+    kind.longest_ms = std::max(kind.longest_ms, took_ms);
+    priorities[chain->spec->priority] += grants != nullptr ? 0 : 1;
+    if (grants != nullptr) planner.book(grants->front());
+    if (grants != nullptr || !prints_reasons) continue;
+    options.explain = true;
+    const planner::Plan why = planner.plan(need.spec(), options);
+    if (const auto* refusal = std::get_if<Refusal>(&why)) fmt::print("{}: {}\n", chain->id(), refusal->message);
+  }
+  int revoked = 0;
+  for (const auto& [name, kind] : kinds) {
+    fmt::print("{:10} {:5} placed in {:6.0f} ms, {:5} refused in {:6.0f} ms; the longest took {:.0f} ms\n", name,
+               kind.placed, kind.placed_ms, kind.refused, kind.refused_ms, kind.longest_ms);
+    revoked += kind.refused;
+  }
+  fmt::print("one pass: {} of {} revoked; by priority:", revoked, hit.size());
+  for (const auto& [priority, count] : priorities) fmt::print(" {}:{}", priority, count);
+  fmt::print("\n");
+}
+
+// Each name is that of a node or of a zone.
+std::vector<PartIndex> parts_named(const Plant& plant, const std::vector<std::string>& names, bool spares_switches) {
+  std::vector<PartIndex> parts;
+  for (const std::string& name : names) {
+    if (const std::optional<NodeIndex> node = plant.find_node(name)) {
+      parts.push_back(node_part(*node));
+      continue;
+    }
+    for (const NodeIndex node : plant.nodes_in(zone_part(name))) {
+      if (!spares_switches || plant.nodes()[node].kind == NodeKind::edge) parts.push_back(node_part(node));
+    }
+  }
+  return parts;
+}
+
 }  // namespace
 }  // namespace hollowmere
 
@@ -295,17 +407,37 @@ int main(int count, char** arguments) {
   app.add_flag("--rounds", prints_rounds, "Print each round as it is proposed");
   app.add_flag("--unhurried", is_unhurried, "Solve it offline instead, on one thread and with no clock");
   app.add_flag("--until-settled", ends_when_settled, "End once no chain is out, as for a profile");
+  bool is_one_pass = false;
+  bool prints_reasons = false;
+  bool spares_switches = false;
+  std::vector<std::string> first;
+  std::vector<std::string> second;
+  app.add_flag("--one-pass", is_one_pass, "Search once for each chain instead, by priority");
+  app.add_flag("--reasons", prints_reasons, "Say why that pass finds no place for a chain");
+  app.add_option("--fail", first, "These nodes and zones fail, in place of the scenario's");
+  app.add_option("--then", second, "These fail half a second later");
+  app.add_flag("--servers", spares_switches, "A zone loses only its edge nodes");
   CLI11_PARSE(app, count, arguments);
 
   const PlantPtr plant = format::load_plant(folder / "plant.json");
   const std::vector<Event> events = format::load_scenario(folder / "scenario.jsonl", *plant);
-  const auto failure = std::ranges::find(events, Event::Op::fail, &Event::op);
-  if (failure == events.end()) return fmt::print(stderr, "the scenario has no failure\n"), 2;
-  std::vector<PartIndex> broken;
-  std::ranges::transform(failure->nodes, std::back_inserter(broken), node_part);
-  std::ranges::transform(failure->links, std::back_inserter(broken), link_part);
-  if (is_unhurried) return report_unhurried(loaded(folder, plant, events), broken), 0;
-  Leader leader(loaded(folder, plant, events), planners, prints_rounds);
-  leader.fail(broken, ends_when_settled);
+  std::vector<PartIndex> broken = parts_named(*plant, first, spares_switches);
+  if (const auto failure = std::ranges::find(events, Event::Op::fail, &Event::op);
+      first.empty() && failure != events.end()) {
+    std::ranges::transform(failure->nodes, std::back_inserter(broken), node_part);
+    std::ranges::transform(failure->links, std::back_inserter(broken), link_part);
+  }
+  if (broken.empty()) return fmt::print(stderr, "nothing fails\n"), 2;
+  const std::vector<PartIndex> later = parts_named(*plant, second, spares_switches);
+  ledger::Tables tables = loaded(folder, plant, events);
+  if (is_unhurried || is_one_pass) {
+    broken.insert(broken.end(), later.begin(), later.end());
+    is_one_pass ? report_one_pass(tables, broken, prints_reasons) : report_unhurried(tables, broken);
+    return 0;
+  }
+  Leader leader(std::move(tables), planners, prints_rounds);
+  leader.fail(broken, 0ms);
+  if (!later.empty()) leader.fail(later, 500ms);
+  leader.run(ends_when_settled);
   leader.report();
 }

@@ -84,10 +84,10 @@ class Planner::Impl {
     std::vector<GrantPtr> earlier{options.replaces, options.mends};
     std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));
     std::vector<CameraPace> paces = paces_to_keep(*plant_, spec, earlier);
-    // A chain that has a place, or has lost one, goes where it can.
+    // A chain that has a place, or has lost one, goes where it can, unless many others are waiting for the same ports.
     const bool is_newcomer =
         std::ranges::count(earlier, nullptr) == std::ssize(earlier) && !options.is_out && options.may_lack.empty();
-    search_.segments().set_needs_headroom(is_newcomer && has_many_devices_);
+    search_.segments().set_needs_headroom((is_newcomer || options.leaves_headroom) && has_many_devices_);
     if (!paces.empty() && !options.twin && options.protects.empty()) {
       PlanOptions quick = options;
       quick.explain = false;
