@@ -29,11 +29,15 @@ constexpr double kBusyHost = 0.1;
 constexpr double kCrowdingForSmall = 0.25;
 // A device's last host stands by for the others, but the planner may use it too.
 constexpr double kSpareHostShare = 0.3;
+// A trunk that the loss of a zone would just fill costs as much as so many further links.
+constexpr double kFullSpareWayCost = 8;
 // What the queues before a port typically add to a sender's window.
 constexpr double kUsualLagUs = 150;
-// The servers whose ways are compared for one device: the cheapest ones, and the cheapest in other zones.
+// The servers whose ways are compared for one device: the cheapest ones, and the cheapest in other zones. Those
+// must be spread, since a lost room needs the trunks to all its neighbours.
 constexpr std::size_t kNearCandidates = 24;
-constexpr std::size_t kFarCandidates = 8;
+constexpr std::size_t kFarCandidates = 16;
+constexpr std::size_t kFarCandidatesInAZone = 4;
 // The first pass places the first devices in an empty plant. Each further one places every device beside all others.
 constexpr int kPasses = 4;
 
@@ -90,6 +94,7 @@ class Placement {
         const Route* way = way_in(*offer.ways, tree);
         if (way == nullptr) continue;
         offer.cost += cost_of(cable, *way);
+        offer.crowding_as_spare = crowding_as_spare(cable, *way, offers.front().server, offer.server);
         own.push_back(offer);
       }
       if (cable.hosts_wanted > 0) {
@@ -99,7 +104,7 @@ class Placement {
       }
       std::pair<std::ptrdiff_t, double> cost{-std::ssize(own), 0};
       for (std::size_t place = 0; place < own.size(); ++place)
-        cost.second += share_of_host(place, own.size()) * own[place].cost;
+        cost.second += share_of_host(place, own.size()) * own[place].cost + own[place].crowding_as_spare;
       if (least && cost >= *least) continue;
       least = cost;
       cable.tree = tree;
@@ -113,6 +118,7 @@ class Placement {
   void book(const Cable& cable, double sign) {
     if (cable.hosts_wanted > 0) book_hosts(cable.device, sign);
     book_ways(cable, cable.tree, sign, ports_);
+    book_spare_way(cable, sign);
   }
 
   // With each cable in the tree that it has, or else in the lowest that it may have.
@@ -143,7 +149,11 @@ class Placement {
     NodeIndex server = 0;
     double cost = 0;
     const Routes* ways = nullptr;
+    double crowding_as_spare = 0;
   };
+  // What a port or a server gets on top of its usual load while that zone is lost.
+  template <typename Index, typename Load>
+  using ByLostZone = absl::flat_hash_map<std::pair<std::uint32_t, Index>, Load>;
 
   static const Route* way_in(const Routes& routes, std::size_t tree) {
     const auto found = std::ranges::find_if(routes, [&](const Route& route) { return route.trees[tree]; });
@@ -193,18 +203,32 @@ class Placement {
     }
     std::vector<std::pair<double, Offer>> all;
     for (const auto& [server, trunks] : servers_behind(cable.port.to)) {
-      const double cost = cost_of(demands_[cable.device], server);
+      const double cost = cost_of(demands_[cable.device], server, {});
       all.emplace_back(cost + trunks, Offer{server, cost});
     }
-    std::ranges::sort(all, {}, [](const auto& one) { return std::pair(one.first, one.second.server); });
-    std::size_t far = 0;
+    if (all.empty()) return offers;
+    const auto rank_of = [](const auto& one) { return std::pair(one.first, one.second.server); };
+    const std::uint32_t home = plant_.zone_of(std::ranges::min(all, {}, rank_of).second.server);
     for (auto& [rank, offer] : all) {
-      const bool is_far = !offers.empty() && plant_.zone_of(offer.server) != plant_.zone_of(offers.front().server);
-      if (offers.size() >= kNearCandidates && (!is_far || far >= kFarCandidates)) continue;
+      const auto more = spare_hosts_.find(std::pair(home, offer.server));
+      if (more == spare_hosts_.end()) continue;
+      rank -= std::exchange(offer.cost, cost_of(demands_[cable.device], offer.server, more->second));
+      rank += offer.cost;
+    }
+    std::ranges::sort(all, {}, rank_of);
+    std::size_t far = 0;
+    absl::flat_hash_map<std::uint32_t, std::size_t> in_zone;
+    for (auto& [rank, offer] : all) {
+      const std::uint32_t zone = plant_.zone_of(offer.server);
+      const bool is_far = !offers.empty() && zone != plant_.zone_of(offers.front().server);
+      if (offers.size() >= kNearCandidates &&
+          (!is_far || far >= kFarCandidates || in_zone[zone] >= kFarCandidatesInAZone))
+        continue;
       offer.ways = &routes_to(cable, offer.server);
       if (std::ranges::none_of(*offer.ways, [&](const Route& way) { return (way.trees & cable.allowed).any(); }))
         continue;
       far += is_far ? 1 : 0;
+      ++in_zone[zone];
       offers.push_back(offer);
     }
     return offers;
@@ -215,20 +239,25 @@ class Placement {
     std::ranges::sort(offers, {}, [](const Offer& one) { return std::pair(one.cost, one.server); });
     if (offers.size() <= count) return offers;
     const auto last = offers.begin() + static_cast<std::ptrdiff_t>(count) - 1;
-    const auto far = std::ranges::find_if(
-        offers, [&](const Offer& one) { return plant_.zone_of(one.server) != plant_.zone_of(offers.front().server); });
-    if (count > 1 && far != offers.end() && far > last && far->cost < last->cost + kUnfitHostCost / 2) *last = *far;
+    const auto is_near = [&](const Offer& one) {
+      return plant_.zone_of(one.server) == plant_.zone_of(offers.front().server);
+    };
+    const auto far = std::ranges::min_element(last, offers.end(), {}, [&](const Offer& one) {
+      return std::pair(is_near(one), one.cost + one.crowding_as_spare);
+    });
+    if (count > 1 && std::all_of(offers.begin(), last, is_near) && far->cost < last->cost + kUnfitHostCost / 2)
+      *last = *far;
     offers.resize(count);
     return offers;
   }
 
-  [[nodiscard]] double cost_of(const Demand& demand, NodeIndex server) const {
+  [[nodiscard]] double cost_of(const Demand& demand, NodeIndex server, const HostLoad& more) const {
     const auto is_unfit = [&](const Stage* stage) { return !analysis::may_run(plant_, *stage, server); };
     const std::ptrdiff_t against = demand.kept.empty() ? std::ranges::count_if(demand.stages, is_unfit)
                                                        : std::ranges::count_if(demand.kept, std::not_fn(is_unfit));
     const HostLoad& load = hosts_[server];
-    const double card = (load.mbps + demand.work_mbps / 2) / load.card_mbps;
-    const double lanes = (load.lanes + demand.lanes / 2) / std::max(nodes_[server].lanes, 1);
+    const double card = (load.mbps + more.mbps + demand.work_mbps / 2) / load.card_mbps;
+    const double lanes = (load.lanes + more.lanes + demand.lanes / 2) / std::max(nodes_[server].lanes, 1);
     double gain = 0;
     for (const auto& [partner, worth] : demand.partners) {
       if (worth > gain && std::ranges::count(nodes_[partner].hosts, server) > 0) gain = worth;
@@ -279,8 +308,48 @@ class Placement {
     return static_cast<double>(way.links.size()) + crowding * (demand.is_small(plant_) ? kCrowdingForSmall : 1);
   }
 
+  // What the way to `spare` adds to the usual load is little, but it carries all at once when the zone of `first` is
+  // lost.
+  [[nodiscard]] double crowding_as_spare(const Cable& cable, const Route& way, NodeIndex first, NodeIndex spare) const {
+    if (plant_.zone_of(first) == plant_.zone_of(spare)) return 0;
+    const Demand& demand = demands_[cable.device];
+    double most = 0;
+    for (const ResourceIndex link : way.links) {
+      const ResourceIndex port = demand.sent_mbps >= demand.received_mbps ? link : opposite(link);
+      const auto more = spare_mbps_.find(std::pair(plant_.zone_of(first), port));
+      if (more != spare_mbps_.end()) most = std::max(most, more->second / ports_.room_mbps(port));
+    }
+    return kFullSpareWayCost * most * most;
+  }
+
+  // The device's last host, if it alone outlasts the zone of the first.
+  [[nodiscard]] std::optional<NodeIndex> spare_of(NodeIndex device) const {
+    const std::vector<NodeIndex>& hosts = nodes_[device].hosts;
+    const auto far = std::ranges::find_if(
+        hosts, [&](NodeIndex host) { return plant_.zone_of(host) != plant_.zone_of(hosts.front()); });
+    return hosts.end() - far == 1 ? std::optional(*far) : std::nullopt;
+  }
+
+  void book_spare_way(const Cable& cable, double sign) {
+    const std::optional<NodeIndex> spare = spare_of(cable.device);
+    const Route* way = spare ? way_in(routes_to(cable, *spare), cable.tree) : nullptr;
+    if (way == nullptr) return;
+    const std::uint32_t zone = plant_.zone_of(nodes_[cable.device].hosts.front());
+    for (const ResourceIndex link : way->links) {
+      // Within its own zone, the device's traffic only takes the place of what it had there.
+      if (plant_.zone_of(plant_.to(link)) == plant_.zone_of(cable.device)) continue;
+      spare_mbps_[{zone, link}] += sign * stream_of(cable.device, true).mbps;
+      spare_mbps_[{zone, opposite(link)}] += sign * stream_of(cable.device, false).mbps;
+    }
+  }
+
   void book_hosts(NodeIndex device, double sign) {
     const std::vector<NodeIndex>& hosts = nodes_[device].hosts;
+    if (const std::optional<NodeIndex> spare = spare_of(device)) {
+      HostLoad& more = spare_hosts_[{plant_.zone_of(hosts.front()), *spare}];
+      more.mbps += sign * std::max(demands_[device].work_mbps, 1.0);
+      more.lanes += sign * demands_[device].lanes;
+    }
     for (std::size_t place = 0; place < hosts.size(); ++place) {
       const double share = sign * share_of_host(place, hosts.size());
       hosts_[hosts[place]].mbps += share * std::max(demands_[device].work_mbps, 1.0);
@@ -307,6 +376,8 @@ class Placement {
   const std::vector<Demand>& demands_;
   std::vector<Node>& nodes_;
   PortLoads ports_;
+  ByLostZone<ResourceIndex, double> spare_mbps_;
+  ByLostZone<NodeIndex, HostLoad> spare_hosts_;
   std::vector<HostLoad> hosts_;                                                     // by node
   absl::node_hash_map<std::pair<NodeIndex, NodeIndex>, Routes> routes_;             // by switch and server
   absl::flat_hash_map<NodeIndex, std::vector<std::pair<NodeIndex, int>>> servers_;  // by switch

@@ -27,7 +27,8 @@ class PortLoads {
   // Along these links. A negative stream takes one away.
   void add(std::span<const ResourceIndex> links, Stream stream);
 
-  // Of its reservable rate.
+  // Its reservable rate, and the share of that which is booked.
+  [[nodiscard]] double room_mbps(ResourceIndex port) const;
   [[nodiscard]] double share_booked(ResourceIndex port) const { return ports_[port].mbps / room_mbps(port); }
   // How much worse than an empty port this one is for a stream that comes over `input`, counted in further links.
   [[nodiscard]] double crowding(ResourceIndex port, ResourceIndex input, Stream stream) const;
@@ -43,7 +44,6 @@ class PortLoads {
     double backlog_bytes = 0;
   };
 
-  [[nodiscard]] double room_mbps(ResourceIndex port) const;
   void add_to(Port& own, ResourceIndex port, ResourceIndex input, Stream stream) const;
 
   const Plant& plant_;
