@@ -301,10 +301,9 @@ void Shop::repair() {
     const ledger::View view = ledger_.view();
     job_pool::Progress progress;
     job_pool::Workspace workspace{planner, view, progress};
-    round->draft(workspace);
-    round->merge(workspace);
+    round->plan(workspace);
     unrepaired_.clear();
-    const bool waits = apply({round->command()}).waits;
+    const bool waits = apply({round->take_command()}).waits;
     for (const ledger::StatusChange& change : unrepaired_) queue.on_change(ledger_.tables(), *change.after);
     queue.on_round(ledger_, *round, waits, HostTime());
   }

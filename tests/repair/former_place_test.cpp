@@ -151,8 +151,7 @@ TEST_F(RepairTest, AChainWhoseRepairsGoRoundInACircleRestsUntilAPartChanges) {
       const View view = same.view();
       job_pool::Progress progress;
       job_pool::Workspace workspace{planner, view, progress};
-      round->draft(workspace);
-      round->merge(workspace);
+      round->plan(workspace);
       same = Ledger(decode_tables(encode_tables(same.tables())));
       queue.on_round(same, *round, false, HostTime());
     }

@@ -1,7 +1,9 @@
-// Failures that hit more chains than one round takes.
+// Failures that hit a crowd of chains.
 
 #include <fmt/core.h>
+#include <map>
 #include <set>
+#include <thread>
 
 #include "repair/what_if.h"
 #include "works.h"
@@ -9,8 +11,7 @@
 namespace hollowmere::repair {
 namespace {
 
-constexpr Sizes kLarge{.large_above = 16, .large_round = 64, .huge_above = SIZE_MAX};
-constexpr Sizes kHuge{.large_above = 16, .large_round = 64, .huge_above = 64};
+constexpr Sizes kNoCrowd{.few = SIZE_MAX};
 
 // Three of the eight areas of a nearly full steelworks lose their edge nodes.
 class LargeFailure : public ::testing::Test {
@@ -50,9 +51,9 @@ class LargeFailure : public ::testing::Test {
     return ids;
   }
 
-  std::set<std::string> revoked_by_all_verdicts(std::uint32_t threads, Sizes sizes) {
+  std::set<std::string> revoked_by_all_verdicts(std::uint32_t threads) {
     ledger = Ledger(works().copy());
-    Leader leader(ledger, threads, sizes);
+    Leader leader(ledger, threads);
     for (const Condition condition : {Condition::suspect, Condition::down, Condition::failed}) {
       judge(leader, condition);
       while (leader.plan(true)) leader.commit();
@@ -67,52 +68,107 @@ class LargeFailure : public ::testing::Test {
   Ledger ledger{works().copy()};
 };
 
-TEST_F(LargeFailure, TheNextRoundIsPlannedWhileOneIsCommittedAndFitsBesideIt) {
-  Leader leader(ledger, 4, kLarge);
-  judge(leader, Condition::down);
-  ASSERT_TRUE(leader.plan(true));
-  const std::size_t jobs = leader.jobs;
-  leader.commit();
-  leader.workers_rest = true;
-  ASSERT_TRUE(leader.plan());
-  EXPECT_EQ(leader.jobs, jobs);
-  const Repair second = leader.proposed();
-  leader.commit();
-  for (const Repair::Item& item : second.items)
+TEST_F(LargeFailure, ThePlacesThatThreadsFindAtOnceFitTogether) {
+  Leader leader(ledger, 1);
+  judge(leader, Condition::failed);
+  std::vector<Task> tasks;
+  for (const std::string& id : in_state(State::displaced))
+    tasks.push_back({ledger.find(id), need_of(ledger.tables(), *ledger.find(id)).value()});
+  Round round(ledger.tables(), tasks, {.kind = Round::Kind::pass, .is_crowd = true});
+  const ledger::View view = ledger.view();
+  std::atomic<int> last_ones = 0;
+  {
+    std::vector<std::jthread> threads(4);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        planner::Planner planner = job_pool::planner_for(*view);
+        job_pool::Progress progress;
+        job_pool::Workspace workspace{planner, view, progress};
+        last_ones += round.plan(workspace) ? 1 : 0;
+      });
+    }
+  }
+  EXPECT_EQ(last_ones, 1);
+  const Repair repair = round.take_command();
+  ASSERT_GT(repair.items.size(), 300U);
+  leader.apply({repair});
+  for (const Repair::Item& item : repair.items)
     EXPECT_EQ(std::ranges::count(ledger.find(item.id)->grants, item.grants.front(), &Holding::grant), 1) << item.id;
 }
 
-TEST_F(LargeFailure, ARoundIsPlannedAgainIfTheLedgerHasNotTakenAllOfTheOneBefore) {
-  Leader leader(ledger, 4, kLarge);
+TEST_F(LargeFailure, APlaceThatNeedsItsChainsOwnRoomIsKeptUntilThePathIsDown) {
+  Leader leader(ledger, 4);
+  judge(leader, Condition::suspect);
+  std::map<std::string, GrantPtr> not_taken;
+  while (leader.plan(true)) {
+    const Repair repair = leader.proposed();
+    leader.commit();
+    for (const Repair::Item& item : repair.items) {
+      if (ledger.find(item.id)->grants.size() == 1) not_taken[item.id] = item.grants.front();
+    }
+  }
+  ASSERT_GT(not_taken.size(), 10U);
   judge(leader, Condition::down);
-  ASSERT_TRUE(leader.plan(true));
-  leader.apply({Decide{.steps = {Retire{leader.proposed().items.front().id}}}});
-  leader.commit();
-  leader.workers_rest = true;
-  EXPECT_FALSE(leader.plan());
-  leader.workers_rest = false;
-  EXPECT_TRUE(leader.plan());
+  while (leader.plan(true)) leader.commit();
+  for (const auto& [id, grant] : not_taken)
+    EXPECT_EQ(std::ranges::count(ledger.find(id)->grants, grant, &Holding::grant), 1) << id;
 }
 
-TEST_F(LargeFailure, RevokesTheSameWhateverTheThreadsAndHardlyMoreThanAnUnhurriedSolve) {
+// The planners have had the time for the first two steps of the verdict, and never answer at the last.
+TEST_F(LargeFailure, OneEntryRevokesWhateverHasNoPlaceAfterASecondAndAHalf) {
+  Leader leader(ledger, 4);
+  for (const Condition condition : {Condition::suspect, Condition::down}) {
+    judge(leader, condition);
+    while (leader.plan(true)) leader.commit();
+  }
+  leader.pass(900 * kMillisecond);
+  judge(leader, Condition::failed);
+  leader.workers_rest = true;
+  ASSERT_FALSE(leader.plan());
+  leader.pass(590 * kMillisecond);
+  ASSERT_FALSE(leader.plan());
+  leader.pass(50 * kMillisecond);
+  ASSERT_TRUE(leader.plan());
+  const std::size_t revocations = leader.proposed().items.size();
+  leader.commit();
+  EXPECT_GT(revocations, 300U);
+  EXPECT_EQ(in_state(State::revoked).size(), revocations);
+  for (const std::string& id : in_state(State::displaced))
+    EXPECT_FALSE(need_of(ledger.tables(), *ledger.find(id))) << id << " has no grant on its way";
+}
+
+TEST_F(LargeFailure, ALeaderThatComesAfterTheTwoSecondsSearchesBeforeItRevokes) {
+  const std::size_t usually = revoked_by_all_verdicts(1).size();
+  ledger = Ledger(works().copy());
+  Leader leader(ledger, 4);
+  judge(leader, Condition::failed);
+  leader.pass(5 * kSecond);
+  while (leader.plan(true)) leader.commit();
+  EXPECT_LE(in_state(State::revoked).size(), usually + usually / 20);
+}
+
+TEST_F(LargeFailure, RevokesHardlyMoreThanOneStrictSolveAtTheFinalVerdict) {
   const auto count_from = [&](int priority, const auto& ids) {
     return std::ranges::count_if(ids, [&](const auto& id) { return ledger.find(id)->spec->priority >= priority; });
   };
-  std::vector<std::string> foretold;
-  for (const Forecast::Loss& loss : what_if(works().tables(), broken(), false).lost)
-    foretold.push_back(loss.chain->id());
-  ASSERT_GT(foretold.size(), 300U);
-  for (const Sizes& sizes : {kLarge, kHuge}) {
-    const std::set<std::string> revoked = revoked_by_all_verdicts(4, sizes);
-    EXPECT_EQ(revoked, revoked_by_all_verdicts(1, sizes));
-    for (int priority = 0; priority <= 9; ++priority)
-      EXPECT_LE(count_from(priority, revoked), count_from(priority, foretold) + std::ssize(foretold) / 50) << priority;
-  }
+  Leader strict(ledger, 1, kNoCrowd);
+  judge(strict, Condition::failed);
+  while (strict.plan(true)) strict.commit();
+  const std::set<std::string> least = in_state(State::revoked);
+  ASSERT_GT(least.size(), 300U);
+  const std::set<std::string> revoked = revoked_by_all_verdicts(4);
+  for (int priority = 0; priority <= 9; ++priority)
+    EXPECT_LE(count_from(priority, revoked), count_from(priority, least) + std::ssize(least) / 50) << priority;
+
+  std::set<std::string> foretold;
+  for (const Forecast::Loss& loss : what_if(works().tables(), broken(), false).lost) foretold.insert(loss.chain->id());
+  for (int priority = 0; priority <= 9; ++priority)
+    EXPECT_LE(count_from(priority, revoked), count_from(priority, foretold) + std::ssize(foretold) / 50) << priority;
 }
 
 // On a busy plant some room opens during every round, so they would be planned again until the time is up.
-TEST_F(LargeFailure, OnlyInAHugeOneDoRevocationsStandThoughAChainHasRetiredMeanwhile) {
-  for (const Sizes& sizes : {kLarge, kHuge}) {
+TEST_F(LargeFailure, OnlyInACrowdDoRevocationsStandThoughAChainHasRetiredMeanwhile) {
+  for (const Sizes& sizes : {kNoCrowd, Sizes()}) {
     ledger = Ledger(works().copy());
     Leader leader(ledger, 4, sizes);
     judge(leader, Condition::failed);
@@ -121,38 +177,12 @@ TEST_F(LargeFailure, OnlyInAHugeOneDoRevocationsStandThoughAChainHasRetiredMeanw
     ASSERT_TRUE(leader.plan());
     retire_one_that_runs(leader);
     leader.commit();
-    EXPECT_EQ(in_state(State::revoked).empty(), sizes.huge_above == SIZE_MAX);
+    EXPECT_EQ(in_state(State::revoked).empty(), sizes.few == SIZE_MAX);
   }
 }
 
-TEST_F(LargeFailure, InAHugeOneASecondTryComesBeforeTheFirstOfALowerPriority) {
-  Leader leader(ledger, 4, kHuge);
-  const auto priority_of = [&](const std::string& id) -> int { return ledger.find(id)->spec->priority; };
-  const auto highest_that_is_out = [&] {
-    int highest = -1;
-    for (const std::string& id : in_state(State::displaced)) {
-      if (need_of(ledger.tables(), *ledger.find(id))) highest = std::max(highest, priority_of(id));
-    }
-    return highest;
-  };
-  judge(leader, Condition::suspect);
-  while (leader.plan(true) && priority_of(leader.proposed().items.front().id) >= highest_that_is_out()) leader.commit();
-  ASSERT_TRUE(leader.plan());
-  const int refused = highest_that_is_out();
-  for (const std::string& id : in_state(State::running)) leader.apply({Decide{.steps = {Retire{id}}}});
-  leader.pass(250 * kMillisecond);
-  judge(leader, Condition::down);
-  for (int under_way = 0; under_way < 2 && leader.plan(true); ++under_way) leader.commit();
-
-  std::vector<int> rounds;
-  for (; leader.plan(true); leader.commit()) rounds.push_back(priority_of(leader.proposed().items.front().id));
-  ASSERT_GT(rounds.size(), 2U);
-  EXPECT_LT(rounds.back(), refused);
-  EXPECT_TRUE(std::ranges::is_sorted(rounds, std::greater())) << ::testing::PrintToString(rounds);
-}
-
-TEST_F(LargeFailure, AHugeOneExplainsItsRevocationsOnlyWhenNoChainIsOut) {
-  Leader leader(ledger, 4, {.large_above = 4, .large_round = 16, .huge_above = 64});
+TEST_F(LargeFailure, ACrowdExplainsItsRevocationsOnlyWhenNoChainIsOut) {
+  Leader leader(ledger, 4);
   judge(leader, Condition::failed);
   std::size_t revoked = 0;
   std::size_t explained = 0;

@@ -40,14 +40,14 @@ class LastTry : public RepairTest {
   State after_its_round(bool explains) {
     const ChainPtr chain = ledger.find("c3");
     const ChainPtr victim = ledger.find("c0");
-    Round round(ledger.tables(), {Task{chain, need_of(ledger.tables(), *chain).value()}},
-                {.explains = explains, .hit = {{victim, {victim->grants.at(0).id}}}});
+    Round round(
+        ledger.tables(), {Task{chain, need_of(ledger.tables(), *chain).value()}},
+        {.kind = Round::Kind::sifted_solve, .explains = explains, .hit = {{victim, {victim->grants.at(0).id}}}});
     planner::Planner planner = job_pool::planner_for(ledger.tables());
     job_pool::Progress progress;
     job_pool::Workspace workspace{planner, ledger.view(), progress};
-    round.draft(workspace);
-    round.merge(workspace);
-    leader.apply({round.command()});
+    round.plan(workspace);
+    leader.apply({round.take_command()});
     return state("c3");
   }
 };

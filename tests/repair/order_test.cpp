@@ -318,10 +318,10 @@ TEST_F(Order, AChainGetsTheRoomOfOneThatTheSameRoundRevokes) {
   EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
-TEST_F(Order, InAHugeFailureAChainGetsRoomThatOpensWhileItIsPlanned) {
+TEST_F(Order, InACrowdAChainGetsRoomThatOpensWhileItIsPlanned) {
   run(spec_of("out", {kEdgeA, kEdgeC}));
   run(spec_of("brief", {kEdgeC}));
-  Leader hurried(ledger, 1, {.large_above = 0, .huge_above = 0});
+  Leader hurried(ledger, 1, {.few = 0});
   hurried.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::failed, ledger.tables().time_us}}}});
   hurried.pass(10 * kMillisecond);
   ASSERT_TRUE(hurried.plan());

@@ -178,8 +178,7 @@ class Campaign {
       if (plan_.passive) choice->passive_seed = seed;
       if (plan_.states) choice->state_seed = seed;
       if (plan_.large_failures)
-        choice->repair_sizes = {
-            .large_above = 0, .large_round = 2 + seed % 4, .huge_above = seed % 3 == 0 ? 1 : SIZE_MAX};
+        choice->repair_sizes = {.few = seed % 3, .largest_entry = 1 + seed % 4};
       if (plan_.zones || plan_.kind == Kind::dark_zone) choice->zone_seed = seed;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);

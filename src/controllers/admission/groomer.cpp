@@ -108,7 +108,7 @@ void Groomer::plan(Duty& duty) {
   const auto found = std::make_shared<Healing>();
   job_pool::Job job{.size = kPlansInARound, .wants_view = true};
   job.work = [found, merges, scope](job_pool::Workspace& workspace) {
-    auto& [planner, view, progress] = workspace;
+    auto& [planner, view, progress, foreseen] = workspace;
     if (!merges) {
       *found = plan_healing(planner, *view, scope, progress);
     } else {

@@ -22,6 +22,12 @@ enum class Lane : std::uint8_t {
 
 using Grants = std::vector<GrantPtr>;
 
+// One change of a planner's bookings.
+struct Booking {
+  GrantPtr grant;
+  bool books = false;  // or else releases
+};
+
 // What a job works with.
 struct Workspace {
   // It has booked the ledger as it was when the job was handed to its thread. Outside the repair lane it has also
@@ -29,6 +35,9 @@ struct Workspace {
   planner::Planner& planner;
   const ledger::View& view;  // of that same ledger; null unless the job asked for it
   Progress& progress;
+  // If this is set, the job may leave here the changes that the ledger is about to make too, and need not undo them.
+  // Those that the ledger has not made are undone before the next job.
+  std::vector<Booking>* foreseen = nullptr;
 };
 
 // Runs on a planner thread, and returns the grants that it leaves booked. All else must be as it found it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -74,6 +75,7 @@ class Worker {
   std::optional<Finished> take(Task& task);
   void load(const task::Load& load);
   [[nodiscard]] bool concerns_it(const Update& update) const;
+  bool take_foreseen(const Update& update);
   void catch_up(const std::vector<Update>& updates);
   Finished run_job(const task::Run& job);
 
@@ -81,6 +83,7 @@ class Worker {
   bool sees_holds_ = false;
   bool should_have_planner_ = false;  // as far as the pool knows; if it has none then, a check has failed
   std::optional<planner::Planner> planner_;
+  std::multimap<ChainKey, Booking> foreseen_;  // see Workspace
 };
 
 }  // namespace hollowmere::job_pool

@@ -4,7 +4,6 @@
 #include <functional>
 #include <numeric>
 
-#include "base/check.h"
 #include "ledger/failures/hit.h"
 #include "ledger/failures/home.h"
 #include "model/timers.h"
@@ -17,18 +16,15 @@ using Result = Task::Result;
 
 // A round's command must not hold up the thread that applies it for long.
 constexpr std::size_t kLargestRound = 512;
-// A zone's chains are planned one after another, so the first get going while the rest are planned.
-constexpr std::size_t kFirstGroup = 64;
-// Unless they have so few stages together. Planning those takes no longer than the commit of a second round would.
-constexpr std::size_t kQuickStages = 256;
+// A pass gives many commands. But it is begun again at each verdict, and so are all its tasks.
+constexpr std::size_t kLargestPass = 2'048;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
 // Nor is it if they are large graphs, whose explanations can take a tenth of a second each.
 constexpr std::size_t kMostWeightExplained = 64;
-// A search that uses all its effort takes some 5 ms, and an eighth of a huge failure's chains may need one. So the
-// effort is divided by one more for each so many chains. Down to a quarter, no more were revoked for that.
-constexpr std::int64_t kOutagesPerHaste = 1'500;
+// A search in vain uses all its effort. In a crowd that is divided by one more for each so many chains of the round.
+constexpr std::int64_t kTasksPerHaste = 200;
 constexpr std::int64_t kMostHaste = 4;
 // Retries in vain rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
 // Rest that they have had in advance counts, so a few in a row are not held up.
@@ -44,6 +40,13 @@ constexpr Duration kForEachEscape = std::chrono::milliseconds(20);
 
 // After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
 constexpr Duration kRestInVain = 2 * timers::kGatherFor;
+
+// A chain of a crowd that has found no place is revoked after so long, whatever is left to try. One that has not even
+// been searched has longer, since it probably has a place, and little is left to do for it then.
+constexpr Duration kGiveUpAfter = timers::kRecheckUntil;
+constexpr Duration kGiveUpUnsearchedAfter = timers::kPromise - std::chrono::milliseconds(250);
+// The chains whose time is up within so long are revoked in one entry.
+constexpr Duration kGiveUpTogether = std::chrono::milliseconds(20);
 
 // It takes no grant now, but may turn out to work.
 bool is_in_doubt(const Health& health) {
@@ -94,13 +97,9 @@ bool may_be_a_silence(const Need& need) {
          std::ranges::any_of(need.best->grant->hops, &Hop::is_paced);
 }
 
-// Whether the chain has got the task's grants, or has been revoked if it found none on its last chance.
-bool is_carried_out(const Task& task, const Chain* chain) {
-  if (chain == nullptr) return false;
-  if (task.result != Result::placed) return !task.need.is_last_chance() || chain != task.chain.get();
-  return std::ranges::all_of(task.grants, [&](const GrantPtr& grant) {
-    return std::ranges::any_of(chain->grants, [&](const Holding& holding) { return *holding.grant == *grant; });
-  });
+bool has_its_grants(const Task& task, const Chain& chain) {
+  return std::ranges::any_of(chain.grants,
+                             [&](const Holding& holding) { return *holding.grant == *task.grants.front(); });
 }
 
 auto key_of(const Need& need, std::size_t later_needs) {
@@ -121,14 +120,17 @@ void Queue::reset(const ledger::Ledger& ledger) {
   });
 }
 
-void Queue::remove(const std::string& id) {
-  const auto entry = entries_.find(id);
-  due_.erase(entry->second.urgency);
+void Queue::take_from_lines(const std::string& id) {
+  due_.erase(entries_.at(id).urgency);
   for (Parked& parked : parked_) parked.ids.erase(id);
   cut_off_.erase(id);
   doubtful_.erase(id);
+}
+
+void Queue::remove(const std::string& id) {
+  take_from_lines(id);
   if (unexplained_.erase(id) > 0 && unexplained_.empty()) opened_ = {};
-  entries_.erase(entry);
+  entries_.erase(id);
 }
 
 void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
@@ -155,12 +157,15 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (need && need->version->displacement) cause = need->version->displacement->cause;
   if (cause && need->best != nullptr && uses(*tables.plant, *need->best->grant, *cause)) cause.reset();
   bool refused = false;
+  job_pool::Grants draft;
   if (const auto known = entries_.empty() ? entries_.end() : entries_.find(chain.id()); known != entries_.end()) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
     if (need && entry.need == key_of(*need, later_needs)) return;
     refused = entry.refused;
+    if (need && need->kind == Need::path && std::get<0>(entry.need) == need->version->spec_revision)
+      draft = std::move(entry.draft);
     remove(chain.id());
   }
   if (!need) return void(given_.erase(chain.id()));
@@ -171,8 +176,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (later_needs > 0) rank = std::min(rank, Class::free_room);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
-  } else if (need->is_outage() && refused && need->verdict == Condition::down && !is_failure_huge()) {
-    // In a huge failure, the lower priorities would fill the room first, and lose it again one by one.
+  } else if (need->is_outage() && refused && need->verdict == Condition::down && draft.empty()) {
     rank = Class::second_try;
   }
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
@@ -180,7 +184,9 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
                                          .distant_cause = cause,
                                          .is_out = need->kind == Need::path && need->is_outage(),
                                          .needs_since_us = tables.time_us,
-                                         .refused = refused};
+                                         .refused = refused,
+                                         .draft = std::move(draft)};
+  if (time_passes_ && entry.is_out && need->is_final()) newly_final_.push_back(chain.id());
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
@@ -206,7 +212,7 @@ void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
     parked_[1].rest_until = kLongAgo;
     if (!unexplained_.empty()) opened_.parts.push_back(part);
   }
-  for (Started& round : rounds_) round.parts_changed = true;
+  if (round_) round_->parts_changed = true;
   wake_doubtful();
   std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
@@ -228,7 +234,7 @@ void Queue::set_homecoming(bool is_on) {
 }
 
 std::optional<HostTime> Queue::next_due(const ledger::Tables& tables) const {
-  if (!rounds_.empty()) return std::nullopt;
+  if (round_) return std::nullopt;
   if (is_alarmed_ && !has_due()) return doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
   if (!due_.empty() || (!cut_off_.empty() && plant_version_ != tables.plant_version)) return kLongAgo;
   std::optional<HostTime> due = doubtful_.empty() ? std::nullopt : std::optional(doubts_end_);
@@ -245,16 +251,8 @@ bool Queue::has_due() const {
 }
 
 bool Queue::should_yield() const {
-  return !rounds_.empty() && rounds_.back().rank > Class::second_try &&
+  return round_ && round_->rank > Class::second_try &&
          (is_alarmed_ || (!due_.empty() && std::get<Class>(*due_.begin()) <= Class::second_try));
-}
-
-// A round that is being committed is followed only by chains that come after all of its own.
-bool Queue::may_begin_round() const {
-  if (rounds_.empty()) return true;
-  const std::optional<Urgency>& last = rounds_.back().may_be_followed_after;
-  return rounds_.size() == 1 && last && !due_.empty() && std::get<Class>(*due_.begin()) == rounds_.back().rank &&
-         *last < *due_.begin();
 }
 
 // Only the turn of a graph that has lost a sink depends on it.
@@ -263,10 +261,83 @@ bool Queue::are_chains_out(std::span<const Task> tasks) const {
   return std::ranges::any_of(tasks, &Need::has_lost_a_sink, &Task::need) && std::ranges::any_of(entries_, is_out);
 }
 
-void Queue::weigh_failure() {
-  const auto outages = static_cast<std::size_t>(
-      std::ranges::distance(due_.begin(), due_.lower_bound({Class::carried, INT32_MIN, 0, ""})));
-  most_outages_ = outages == 0 ? 0 : std::max(most_outages_, outages);
+// Of the chains that are due and have no grant that works, together with so many others.
+bool Queue::are_many(const ledger::Ledger& ledger, std::size_t others) const {
+  std::size_t weight = others;
+  for (const Urgency& next : due_) {
+    if (weight > sizes_.few || std::get<Class>(next) > Class::carried) break;
+    weight += weight_of(ledger.plant(), *ledger.find(std::get<std::string>(next))->spec);
+  }
+  return weight > sizes_.few;
+}
+
+bool Queue::any_awaits_a_pass() const {
+  return std::any_of(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}),
+                     [&](const Urgency& one) { return entries_.at(std::get<std::string>(one)).awaits_a_pass(); });
+}
+
+void Queue::note_crowd(const ledger::Ledger& ledger) {
+  if (are_many(ledger, 0)) crowd_until_us_ = ledger.tables().time_us + micros(timers::kPromise);
+}
+
+// A late verdict or a new leader still leaves time for one try.
+HostTime Queue::end_of(const Entry& entry) const {
+  if (!entry.out_since) return host_time(kNever);
+  return std::max({*entry.out_since + (entry.refused ? kGiveUpAfter : kGiveUpUnsearchedAfter), entry.spared_until,
+                   solving_since_.value_or(kLongAgo) + timers::kDownAfter});
+}
+
+HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leading) {
+  const ledger::Tables& tables = ledger.tables();
+  if (!leading || gives_up_at_ == host_time(kNever)) solving_since_.reset();
+  // The ledger's time lags while its entries queue up.
+  const Duration ahead = now - host_time(tables.time_us);
+  host_ahead_ = tables.time_us < crowd_until_us_ ? std::min(host_ahead_, ahead) : ahead;
+  if (!newly_final_.empty()) note_crowd(ledger);
+  for (const std::string& id : std::exchange(newly_final_, {})) {
+    const auto entry = entries_.find(id);
+    if (entry == entries_.end() || tables.time_us >= crowd_until_us_) continue;
+    const ChainPtr chain = ledger.find(id);
+    const std::optional<Need> need = chain ? need_of(tables, *chain) : std::nullopt;
+    if (!need || !need->is_last_chance() || !need->version->displacement || is_loading_unheard(tables, *need)) continue;
+    // If the two seconds are over already, no controller was working, and they begin again.
+    const HostTime began = host_time(need->version->displacement->began_us()) + host_ahead_;
+    entry->second.out_since = now < began + timers::kPromise ? began : now;
+    entry->second.spared_until = now + 2 * kGiveUpTogether;
+    gives_up_at_ = std::min(gives_up_at_, end_of(entry->second));
+  }
+  if (!leading || gives_up_at_ == host_time(kNever)) return host_time(kNever);
+  if (!solving_since_) solving_since_ = now;
+  if (now < gives_up_at_) return gives_up_at_;
+  gives_up_at_ = host_time(kNever);
+  for (auto& [id, entry] : entries_) {
+    if (entry.out_since && now > end_of(entry) + timers::kRepair) entry.out_since = now;  // this one has stood still
+    gives_up_at_ = std::min(gives_up_at_, end_of(entry));
+  }
+  return gives_up_at_;
+}
+
+std::vector<Task> Queue::take_overdue(const ledger::Ledger& ledger, HostTime now) {
+  std::vector<Urgency> overdue;
+  for (const auto& [id, entry] : entries_) {
+    if (end_of(entry) <= now + kGiveUpTogether) overdue.push_back(entry.urgency);
+  }
+  std::ranges::sort(overdue);
+  std::vector<Task> tasks;
+  for (const Urgency& urgency : overdue) {
+    const std::string& id = std::get<std::string>(urgency);
+    Entry& entry = entries_.at(id);
+    const ChainPtr chain = ledger.find(id);
+    const std::optional<Need> need = chain ? need_of(ledger.tables(), *chain) : std::nullopt;
+    entry.spared_until = now + 2 * kGiveUpTogether;
+    if (!need || !need->is_last_chance()) continue;
+    take_from_lines(id);
+    entry.stage = Entry::Stage::planning;
+    tasks.push_back({chain, *need});
+    if (!entry.refused)
+      tasks.back().why = make_refusal(Reason::search_gave_up, "so many chains failed at once that its time ran out");
+  }
+  return tasks;
 }
 
 void Queue::rest(const std::string& id, HostTime until) {
@@ -329,7 +400,7 @@ void Queue::wake_parked(const ledger::Tables& tables, HostTime now) {
 
 // The repaired chains that take part in the final solve for these tasks. Those of earlier failures do not. One
 // failure's silences are dated apart by at most the agents' patience.
-std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks, bool is_huge) {
+std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks) {
   const ledger::Tables& tables = ledger.tables();
   Micros onset_us = kNever;
   for (const Task& task : tasks) {
@@ -341,7 +412,6 @@ std::vector<HitChain> Queue::hit_chains(const ledger::Ledger& ledger, std::span<
     HitChain hit{ledger.find(id)};
     if (!hit.chain || !has_flagged_repair(tables, *hit.chain)) return true;
     if (hit.turn() <= tasks.front().turn()) return false;
-    if (is_huge && hit.turn().first == tasks.front().turn().first) return false;
     for (const Holding& holding : hit.chain->grants) {
       const std::optional<Displacement> failure = hit_by(tables, holding);
       if (failure && failure->since_us + micros(timers::kMostPatience) >= onset_us) hit.repairs.push_back(holding.id);
@@ -377,139 +447,122 @@ std::vector<UntriedChain> Queue::await_untried(const ledger::Ledger& ledger, std
   return found;
 }
 
-std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
+Round::Options Queue::options_for(const ledger::Ledger& ledger, Class rank) const {
   const ledger::Tables& tables = ledger.tables();
-  const ChainPtr first = ledger.find(std::get<std::string>(*due_.begin()));
-  const auto need_in_turn = [&](const Chain& chain) {
-    return rank == Class::explanation ? std::nullopt : need_of(tables, chain);
-  };
-  const auto or_committed = [](const std::optional<Need>& need, const Chain& chain) {
-    return need.value_or(Need{.version = &chain.committed()});
-  };
+  const Entry& first = entries_.at(std::get<std::string>(*due_.begin()));
+  const bool is_decisive = rank == Class::last_chance || rank == Class::candidate;
+  Round::Options options{.kind = is_decisive || first.refused ? Round::Kind::sifted_solve : Round::Kind::solve};
+  options.is_crowd = rank <= Class::carried && tables.time_us < crowd_until_us_;
+  // One tight place can close a trunk to all the others. The last few may have it.
+  options.leaves_headroom = rank == Class::explanation || are_many(ledger, parked_[0].ids.size());
+  // At the final verdict all have the free room first, since a solve takes long for each that it places. But the
+  // highest priorities do not wait for the last pass.
+  if (options.is_crowd &&
+      (rank != Class::last_chance || (any_awaits_a_pass() && (!had_a_pass_ || first.awaits_a_pass())))) {
+    options.kind = Round::Kind::pass;
+    return options;
+  }
   if (rank == Class::last_chance) {
     options.poor = parts_where(tables, works_poorly);
     options.has_poor_ways = std::ranges::count(tables.bad_ways, Condition::degraded, &ledger::BadWay::condition) > 0;
   }
-  if (time_passes_ && (rank == Class::last_chance || rank == Class::candidate))
-    options.doubted = parts_where(tables, is_in_doubt);
+  if (time_passes_ && is_decisive) options.doubted = parts_where(tables, is_in_doubt);
   if (time_passes_) options.next_drained_us = ledger.next_drained();
+  const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
+  options.explains = !options.is_crowd && explanations_left_ > 0 && std::cmp_less_equal(last_chances, kSmallRound);
+  options.is_homecoming = is_homecoming_ && rank == Class::retry;
+  if (rank == Class::explanation) options.opened = opened_;
+  return options;
+}
 
-  options.is_huge = is_failure_huge();
-  if (options.is_huge)
-    options.effort_divisor =
-        std::clamp<std::int64_t>(static_cast<std::int64_t>(most_outages_) / kOutagesPerHaste, 1, kMostHaste);
-  options.sifts = !options.is_huge && (entries_.at(first->id()).refused || (rank <= Class::carried && mostly_refused_));
-  options.is_large = most_outages_ > sizes_.large_above && !options.sifts;
-  // Sifting drafts many chains for the same last gaps, so its rounds are only as large as they have been of use.
+std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
+  const ledger::Tables& tables = ledger.tables();
+  const bool is_pass = options.kind == Round::Kind::pass;
   // Retries see the same room only if they are in one round.
-  std::size_t left = rank == Class::retry    ? kLargestRound
-                     : rank > Class::carried ? kSmallRound
-                     : options.sifts         ? std::max(useful_size_, kFirstGroup)
-                                             : kLargestRound;
+  const bool is_between_passes = options.is_crowd && !is_pass && any_awaits_a_pass();
+  const std::size_t most = is_pass                                          ? kLargestPass
+                           : rank <= Class::carried || rank == Class::retry ? kLargestRound
+                                                                            : kSmallRound;
   const Micros now_us = tables.time_us + (noted_us_ == tables.time_us ? micros(now - noted_at_) : 0);
   std::vector<Task> tasks;
-  absl::flat_hash_map<std::uint32_t, std::size_t> by_zone;
-  std::size_t stages = 0;
-  std::size_t weight = 0;
-  for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && left > 0; --left) {
+  for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && tasks.size() < most;) {
+    Entry& entry = entries_.at(std::get<std::string>(*next));
+    if (is_pass && rank == Class::last_chance && !entry.awaits_a_pass()) {
+      ++next;
+      continue;
+    }
+    if (is_between_passes && (entry.awaits_a_pass() || tasks.size() > sizes_.few)) break;
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
-    const std::optional<Need> need = need_in_turn(*chain);
+    const std::optional<Need> need = rank == Class::explanation ? std::nullopt : need_of(tables, *chain);
     // A chain that is out may have a flagged repair too. It must first be known whether it keeps that.
-    if (rank == Class::last_chance && !tasks.empty() && tasks.front().turn() < ledger::turn_of(*chain) &&
+    if (rank == Class::last_chance && !is_pass && !tasks.empty() && tasks.front().turn() < ledger::turn_of(*chain) &&
         has_flagged_repair(tables, *chain))
-      break;
-    stages += std::max<std::size_t>(chain->spec->stages.size(), 1);
-    const std::size_t in_zone = ++by_zone[tables.plant->zone_of(chain->spec->source)];
-    // The merge of a huge round does not keep to its order.
-    if (options.is_huge && !tasks.empty() && tasks.front().turn().first != ledger::turn_of(*chain).first) break;
-    weight += weight_of(*tables.plant, *chain->spec);
-    const std::size_t most_weight = options.is_large ? sizes_.large_round : kLargestRound;
-    if (rank <= Class::carried && !tasks.empty() && weight > most_weight) break;
-    if (!options.is_large && !options.sifts && in_zone > std::max(useful_size_, kFirstGroup) && stages > kQuickStages)
       break;
     if (rank == Class::explanation ? !chain->over() : !need) {
       next = due_.erase(next);  // `remove` would do that too, and leave no iterator of the tree valid
       remove(chain->id());
       continue;
     }
-    Entry& entry = entries_.at(chain->id());
     if (entry.failed_checks > 0 && !tasks.empty()) break;
     if (need && (rank == Class::last_chance || need->is_last_chance()) && !entry.waits_until)
       entry.waits_until = now + patience_with_doubt(tables, *need, entry.needs_since_us, now_us);
     if (time_passes_ && need && may_be_a_silence(*need) && !entry.waits_until)
       entry.waits_until = now + timers::kMostPatience;
-    tasks.push_back({chain, or_committed(need, *chain), now < entry.waits_until.value_or(now)});
+    tasks.push_back(
+        {chain, need.value_or(Need{.version = &chain->committed()}), now < entry.waits_until.value_or(now)});
+    if (is_pass) tasks.back().grants = entry.draft;
+    tasks.back().lacks_free_room = entry.lacks_free_room && options.is_crowd;
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
-    options.gives_up = entry.failed_checks >= kChecksToBlame && need && need->is_last_chance();
+    if (entry.failed_checks >= kChecksToBlame && need && need->is_last_chance()) {
+      options.kind = Round::Kind::give_up;
+      tasks.back().why =
+          make_refusal(Reason::search_gave_up, "a fault in the controller, which its log names, ended the search");
+    }
     if (entry.failed_checks > 0) break;
   }
-  if (rank == Class::last_chance && !tasks.empty()) options.hit = hit_chains(ledger, tasks, options.is_huge);
+  if (rank == Class::last_chance && !is_pass && !tasks.empty()) options.hit = hit_chains(ledger, tasks);
   if (rank == Class::escape || rank == Class::protection) options.untried = await_untried(ledger, tasks, now);
+  if (!options.untried.empty()) options.kind = Round::Kind::sifted_solve;
   return tasks;
 }
 
 std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime now) {
-  if (!may_begin_round()) return nullptr;
-  if (rounds_.empty()) {
-    if (now >= doubts_end_) wake_doubtful();
-    if (plant_version_ != ledger.tables().plant_version) wake_cut_off();
-    plant_version_ = ledger.tables().plant_version;
-    rest_escapes_beyond_budget(ledger, now);
-    wake_parked(ledger.tables(), now);
+  if (round_) return nullptr;
+  const ledger::Tables& tables = ledger.tables();
+  if (now >= doubts_end_) wake_doubtful();
+  if (std::exchange(plant_version_, tables.plant_version) != tables.plant_version) {
+    wake_cut_off();
+    for (auto& [id, entry] : entries_) entry.draft.clear();
   }
-  weigh_failure();
-  if (!has_due()) {
-    mostly_refused_ = false;
-    useful_size_ = 0;
-    return nullptr;
+  rest_escapes_beyond_budget(ledger, now);
+  wake_parked(tables, now);
+  note_crowd(ledger);
+  Class rank = Class::last_chance;
+  Round::Options options{.kind = Round::Kind::give_up, .is_crowd = true};
+  std::vector<Task> tasks = now >= gives_up_at_ ? take_overdue(ledger, now) : std::vector<Task>();
+  if (tasks.empty()) {
+    if (!has_due()) return nullptr;
+    rank = std::get<Class>(*due_.begin());
+    options = options_for(ledger, rank);
+    tasks = take_tasks(ledger, rank, now, options);
   }
-  const Class rank = std::get<Class>(*due_.begin());
-  const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
-  Round::Options options{.explains =
-                             rank == Class::explanation ||
-                             (explanations_left_ > 0 && last_chances <= static_cast<std::ptrdiff_t>(kSmallRound))};
-  options.is_homecoming = is_homecoming_ && rank == Class::retry;
-  if (rank == Class::explanation) options.opened = opened_;
-  std::vector<Task> tasks = take_tasks(ledger, rank, now, options);
   const auto weigh = [&](const Task& task) { return weight_of(ledger.plant(), task.need.spec()); };
-  const std::size_t weight = std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh);
-  // The last few chains of a huge failure have no time left for that.
-  if (rank != Class::explanation && (weight > kMostWeightExplained || options.is_huge)) options.explains = false;
+  options.explains = options.explains && std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(),
+                                                               weigh) <= kMostWeightExplained;
+  if (options.is_crowd && time_passes_)
+    options.effort_divisor = std::clamp<std::int64_t>(std::ssize(tasks) / kTasksPerHaste, 1, kMostHaste);
   options.are_chains_out = are_chains_out(tasks);
-  rounds_.push_back({rank, now, counts_of(ledger.tables()), ledger.tables().revision});
-  rounds_.back().was_homecoming = options.is_homecoming;
-  return std::make_shared<Round>(ledger.tables(), std::move(tasks), std::move(options));
-}
-
-// The next round must know what this one leaves, and must not come before any chain that this one places.
-void Queue::on_proposed(const ledger::Ledger& ledger, const Round& round) {
-  const auto preempts = [](const ledger::Repair::Item& item) { return !item.preempts.empty() || item.is_loser; };
-  if (!round.is_large() || std::ranges::any_of(round.tasks(), &Task::promotes) ||
-      std::ranges::any_of(round.command().items, preempts))
-    return;
-  Started& started = rounds_.back();
-  const Urgency& last = entries_.at(round.tasks().back().chain->id()).urgency;
-  // A huge failure keeps no order within a priority.
-  started.may_be_followed_after = round.is_huge() ? Urgency{started.rank, std::get<1>(last), INT32_MIN, ""} : last;
-  for (const Task& task : round.tasks()) {
-    if (task.result == Result::untried) put_back(ledger, task.chain->id());
-  }
-}
-
-void Queue::put_back(const ledger::Ledger& ledger, const std::string& id) {
-  Entry& entry = entries_.at(id);
-  entry.stage = Entry::Stage::due;
-  due_.insert(entry.urgency);
-  const ChainPtr chain = ledger.find(id);
-  chain ? on_change(ledger.tables(), *chain) : remove(id);
+  had_a_pass_ = options.kind == Round::Kind::pass;
+  round_ = {rank, now, counts_of(tables), tables.revision, false, options.is_homecoming};
+  return std::make_shared<Round>(tables, std::move(tasks), std::move(options));
 }
 
 void Queue::park(const Task& task, const Started& round) {
   const std::size_t line = task.need.is_waiting() ? 0 : 1;
   Entry& entry = entries_.at(task.chain->id());
   entry.stage = Entry::Stage::parked;
-  entry.refused = true;
+  entry.refused |= entry.draft.empty();
   if (line == 1 && task.result == Result::cut_off && !round.parts_changed)
     return void(cut_off_.insert(task.chain->id()));
   if (parked_[line].ids.empty()) parked_[line].seen = round.counts[line];
@@ -534,6 +587,21 @@ void Queue::rest_if_circling(const Task& task, HostTime now) {
   rest(id, now + kLongestRest);
 }
 
+void Queue::drop_round(const ledger::Ledger& ledger) {
+  round_.reset();
+  std::vector<std::string> ids;
+  for (auto& [id, entry] : entries_) {
+    if (entry.stage != Entry::Stage::planning) continue;
+    entry.stage = Entry::Stage::due;
+    due_.insert(entry.urgency);
+    ids.push_back(id);
+  }
+  for (const std::string& id : ids) {
+    const ChainPtr chain = ledger.find(id);
+    chain ? on_change(ledger.tables(), *chain) : remove(id);
+  }
+}
+
 void Queue::on_failed_check(const Round& round, HostTime now) {
   for (const Task& task : round.tasks()) {
     const auto found = entries_.find(task.chain->id());
@@ -545,14 +613,9 @@ void Queue::on_failed_check(const Round& round, HostTime now) {
   }
 }
 
-bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
-  CHECK(!rounds_.empty());
-  const Started& started = rounds_.front();
+void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now) {
+  const Started started = std::exchange(round_, std::nullopt).value();
   const auto count = [&](Result result) { return std::ranges::count(round.tasks(), result, &Task::result); };
-  mostly_refused_ = count(Result::no_room) > count(Result::placed);
-  const std::size_t settled = round.tasks().size() - count(Result::untried);
-  useful_size_ =
-      std::min(2 * (settled < round.tasks().size() ? settled : std::max(settled, useful_size_)), kLargestRound);
   if (started.rank == Class::waiting_retry || started.rank == Class::retry) {
     HostTime& until = parked_[started.rank == Class::retry ? 1 : 0].rest_until;
     const auto tasks = std::max<std::int64_t>(std::ssize(round.tasks()), 1);
@@ -563,41 +626,41 @@ bool Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
   }
   // If nothing has changed, a place that the ledger did not take has lost no race, and would only be found again.
   const bool was_in_vain = ledger.tables().revision == started.revision && !started.parts_changed;
-  bool is_as_planned = true;
   for (const Task& task : round.tasks()) {
-    if (task.result == Result::untried && started.may_be_followed_after) continue;
     const std::string& id = task.chain->id();
     const ChainPtr chain = ledger.find(id);
     Entry& entry = entries_.at(id);
     if (task.result != Result::untried) entry.failed_checks = 0;
+    entry.lacks_free_room &= task.result == Result::untried;
+    const bool is_draft = task.result == Result::placed && task.is_ahead && chain && !has_its_grants(task, *chain);
+    if (task.result != Result::untried) entry.draft = is_draft ? task.grants : job_pool::Grants();
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
     const bool was_held = task.result == Result::placed && (waits || was_in_vain);
     // It ends the need one way or the other.
     const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
                              (was_held && task.need.has_last_resort());
-    is_as_planned &= is_carried_out(task, chain.get());
-    const bool has_moved = task.result == Result::placed && chain != task.chain;
+    const bool has_moved = task.result == Result::placed && chain != task.chain && !is_draft;
     if (has_moved && task.need.kind == Need::escape)
       escapes_paid_at_ = std::max(escapes_paid_at_, now) + kForEachEscape;
     if (has_moved) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !started.parts_changed) {
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
-    } else if (!task.only_explains() && !is_decisive && (refused || was_held)) {
+    } else if (!task.only_explains() && !is_decisive && (refused || was_held || is_draft)) {
       park(task, started);
-    } else if (was_held || (refused && was_in_vain)) {
+    } else if (was_held || (refused && was_in_vain && !round.is_pass())) {
       rest(id, now + kRestInVain);
     } else {
       // It was not tried, or it lost a race.
       entry.stage = Entry::Stage::due;
       entry.refused |= refused;
+      entry.lacks_free_room |= refused && round.is_pass();
       due_.insert(entry.urgency);
     }
+    gives_up_at_ = std::min(gives_up_at_, end_of(entry));
     chain ? on_change(ledger.tables(), *chain) : remove(id);
     if (has_moved && !waits) rest_if_circling(task, now);
   }
-  rounds_.pop_front();
-  return is_as_planned;
 }
 
 }  // namespace hollowmere::repair

@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,8 +21,7 @@ namespace hollowmere::repair {
 // The repair policy: which chains are planned next, and with what means. The leader, what-if and schedule all use it.
 //
 // A chain is tried once at each step of its verdict. One that finds no place is then parked until room has opened, or
-// until a part is back if no room can help. It searches nothing itself. One round is planned at a time, and only in a
-// large failure while another is being committed.
+// until a part is back if no room can help. It searches nothing itself, and has one round at a time.
 class Queue {
  public:
   // Revocations that are too many to explain at once get their numbers afterwards, up to so many in all.
@@ -54,14 +52,16 @@ class Queue {
   // Whether a chain that is out of service is waiting for a round of less urgent ones to end.
   [[nodiscard]] bool should_yield() const;
 
+  // When the next chain of a crowd runs out of time. The round under way must end then, and the next one revokes
+  // all such chains. Call it after each change of the ledger.
+  HostTime keep_time(const ledger::Ledger& ledger, HostTime now, bool leading);
+
   // Null if nothing is due.
   [[nodiscard]] std::shared_ptr<Round> next_round(const ledger::Ledger& ledger, HostTime now);
-  // The newest round's command is on its way into the log. A round that next_round() gives before this one's on_round()
-  // must be planned with Round::anticipate, and proposed only afterwards.
-  void on_proposed(const ledger::Ledger& ledger, const Round& round);
-  // The oldest round's command has been applied, or never will be. `waits` is from the command's outcome. False if the
-  // ledger has not taken all of it, so that a round which has counted on that should be planned again.
-  bool on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
+  // The round's commands have been applied, or never will be. `waits` is from their outcomes.
+  void on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
+  // In place of on_round(), for a round that threads may still be working on. Its chains are due again.
+  void drop_round(const ledger::Ledger& ledger);
   // After on_round(), if a check has failed while the round was planned. Its chains are tried again one by one. One
   // that fails alone rests, or is revoked if this was its last chance.
   void on_failed_check(const Round& round, HostTime now);
@@ -96,8 +96,14 @@ class Queue {
     Micros needs_since_us = 0;               // in plant time, which followers note too
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
+    bool lacks_free_room = false;         // by a pass at its final verdict
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
+    std::optional<HostTime> out_since;    // if it is one of a crowd, and on its last chance
+    HostTime spared_until = kLongAgo;     // however long it has been out
+    job_pool::Grants draft;               // planned ahead, for when its path is down
     int failed_checks = 0;                // in its rounds, since one of them was planned to its end
+
+    [[nodiscard]] bool awaits_a_pass() const { return is_out && !lacks_free_room; }
   };
 
   // Chains that found no place, and a count of the openings that they have seen.
@@ -114,22 +120,24 @@ class Queue {
   static Urgency urgency_of(Class rank, const Chain& chain, ledger::Turn turn);
   struct Started;
 
+  void take_from_lines(const std::string& id);
   void remove(const std::string& id);
   void park(const Task& task, const Started& round);
-  void put_back(const ledger::Ledger& ledger, const std::string& id);
   void rest(const std::string& id, HostTime until);
   void rest_if_circling(const Task& task, HostTime now);
   void rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now);
   [[nodiscard]] bool has_due() const;
-  [[nodiscard]] bool may_begin_round() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
-  void weigh_failure();
-  [[nodiscard]] bool is_failure_huge() const { return time_passes_ && most_outages_ > sizes_.huge_above; }
+  [[nodiscard]] bool are_many(const ledger::Ledger& ledger, std::size_t others) const;
+  [[nodiscard]] bool any_awaits_a_pass() const;
+  [[nodiscard]] HostTime end_of(const Entry& entry) const;
+  void note_crowd(const ledger::Ledger& ledger);
+  [[nodiscard]] Round::Options options_for(const ledger::Ledger& ledger, Class rank) const;
+  [[nodiscard]] std::vector<Task> take_overdue(const ledger::Ledger& ledger, HostTime now);
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
-  [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks,
-                                                 bool is_huge);
+  [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks);
   [[nodiscard]] std::vector<UntriedChain> await_untried(const ledger::Ledger& ledger, std::span<const Task> tasks,
                                                         HostTime now);
   [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
@@ -162,20 +170,20 @@ class Queue {
     Revision revision = 0;
     bool parts_changed = false;
     bool was_homecoming = false;
-    // Set once it is proposed, if a round may be planned while it is committed. Its untried tasks are then due already.
-    std::optional<Urgency> may_be_followed_after;
   };
-  std::deque<Started> rounds_;    // the oldest first
-  std::size_t most_outages_ = 0;  // that have been due at once, since none was
+  std::optional<Started> round_;
+  Micros crowd_until_us_ = 0;                 // the two seconds of the last crowd
+  std::vector<std::string> newly_final_;      // those that are out on their last chance, and have no `out_since`
+  std::optional<HostTime> solving_since_;     // when it first led while some had one
+  HostTime gives_up_at_ = host_time(kNever);  // no later than the end of any entry
+  Duration host_ahead_{};                     // of the ledger's time, at the least in those two seconds
+  bool had_a_pass_ = false;                   // in the last round
   bool is_homecoming_ = false;
   bool is_alarmed_ = false;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again
   std::size_t explanations_left_;
   bool time_passes_;
   Sizes sizes_;
-  // How the last round went, which is the best guess at the next.
-  bool mostly_refused_ = false;
-  std::size_t useful_size_ = 0;
 };
 
 }  // namespace hollowmere::repair

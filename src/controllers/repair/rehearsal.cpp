@@ -185,10 +185,10 @@ void Rehearsal::repair() {
     if (!round) return;
     const ledger::View view = ledger_.view();
     job_pool::Workspace workspace{planner_, view, progress_};
-    round->draft(workspace);
-    round->merge(workspace);
-    progress_.done += round->command().items.size();
-    queue_.on_round(ledger_, *round, commit({round->command()}).waits, HostTime());
+    round->plan(workspace);
+    ledger::Repair repair = round->take_command();
+    progress_.done += repair.items.size();
+    queue_.on_round(ledger_, *round, commit({std::move(repair)}).waits, HostTime());
     if (waits_for_drains_) drain();
   }
 }

@@ -1,10 +1,7 @@
 #include "repair/round.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 #include <algorithm>
-#include <functional>
-#include <numeric>
 
 #include "analysis/service.h"
 #include "ledger/failures/drained_hosts.h"
@@ -25,13 +22,8 @@ namespace {
 using ledger::Need;
 using Result = Task::Result;
 
-// With more, a group's share of the nodes is soon full, and it takes the others' gaps after all.
-constexpr std::size_t kMostShares = 6;
-// A large round has so many groups at most. It is a constant, so that the result does not depend on the threads.
-constexpr std::size_t kMostLargeGroups = 8;
-constexpr std::size_t kFewestLargeGroups = 3;
-// A share of fewer edge nodes packs worse: long jobs are spread over all nodes, and shut shorter periods out.
-constexpr std::size_t kFewestInAShare = 24;
+// A further thread is worth its share of the booking for so many of a crowd.
+constexpr std::size_t kTasksForAThread = 16;
 constexpr std::string_view kNoOtherPlace = ", and there is no other place";
 // Afterwards the plant says little of what a chain lacked when it was revoked.
 constexpr Micros kExplainWithin = 60 * kSecond;
@@ -46,6 +38,9 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
     options.release_us = static_cast<std::int32_t>(Cycles(*chain.duty).phase_of(chain.duty->from_us));
   }
   options.is_out = need.kind == Need::path && need.version->has_frames;
+  // Most graphs need all their ends, and the search gives up much sooner if it knows that.
+  const auto is_needed = [&](NodeIndex end) { return remnant_of(need.spec(), std::span(&end, 1)).sinks.empty(); };
+  if (options.is_out && std::ranges::all_of(options.may_lack, is_needed)) options.may_lack.clear();
   if (options.is_out && need.version->displacement && need.spec().attached)
     options.was_on = need.version->displacement->path;
   // One path for each displaced chain comes before a second for any.
@@ -97,8 +92,7 @@ planner::Plan plan_escape(const ledger::Tables& tables, planner::Planner& planne
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                            const Need& need, bool explain, GrantId& twin, const Round::Options& round,
-                            Round::Hints hints) {
+                            const Need& need, bool explain, GrantId& twin, const Round::Options& round) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -110,15 +104,12 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
   if (GrantPtr home = way_home(tables, planner, chain, need)) return job_pool::Grants{std::move(home)};
   const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
-  if (hints.is_hasty) options.effort_divisor = round.effort_divisor;
+  options.leaves_headroom = round.leaves_headroom;
+  options.effort_divisor = explain ? 1 : round.effort_divisor;
+  // What is left of a lost graph seldom helps, and trying that first doubles the search.
+  if (options.effort_divisor > 1 && options.is_out) options.mends = nullptr;
   // A graph has an outage's rights for its sink, but not for its protection.
   options.alone |= need.has_lost_a_sink && round.are_chains_out;
-  // Groups that open a batch in the same gap would lose every draft that sits in it.
-  if (hints.keeps_to_share || std::ranges::any_of(spec.stages, &Stage::can_be_batched)) {
-    options.shares = hints.shares;
-    options.share = hints.share;
-    options.keeps_to_share = hints.keeps_to_share;
-  }
   if (need.mends_a_graph()) {
     planner::Plan plan = regrow(tables, planner, *need.version, need, options);
     if (std::holds_alternative<job_pool::Grants>(plan) || need.kind == Need::branch || need.kind == Need::regrowth)
@@ -158,8 +149,8 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
 // An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is losing
 // frames takes one that does not.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, const Round::Options& round = {}, Round::Hints hints = {}) {
-  planner::Plan plan = plan_for_spec(tables, planner, chain, need, explain, twin, round, hints);
+                       bool explain, GrantId& twin, const Round::Options& round) {
+  planner::Plan plan = plan_for_spec(tables, planner, chain, need, explain, twin, round);
   const Candidate* edit = chain.immediate();
   if (edit == nullptr || !edit->previous || need.version != &chain.committed() || twin != 0) return plan;
   const auto proves = [&](const planner::Plan& one, const Spec& spec, bool with_fallbacks) {
@@ -176,7 +167,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   unedited.spec = std::make_shared<const Spec>(std::move(old));
   Need old_need = need;
   old_need.version = &unedited;
-  planner::Plan stricter = plan_for_spec(tables, planner, chain, old_need, false, twin, round, hints);
+  planner::Plan stricter = plan_for_spec(tables, planner, chain, old_need, false, twin, round);
   if (twin == 0 && proves(stricter, need.spec(), true)) return stricter;
   twin = 0;
   const bool regains_an_end =
@@ -235,36 +226,6 @@ RefusalPtr revocation_of(const Task& task) {
   return std::make_shared<const Refusal>(std::move(refusal));
 }
 
-// The same for chains that would reach for the same seats, or else for the same gaps.
-std::size_t rivals_of(const Plant& plant, const Spec& spec, bool by_switch, bool splits_programs) {
-  const auto stage = std::ranges::find_if(spec.stages, &Stage::can_be_batched);
-  if (stage != spec.stages.end() && !splits_programs) return key_of_name(stage->program);
-  if (by_switch) return plant.home(spec.source);
-  return plant.zone_of(spec.source);
-}
-
-void give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, bool last_resort) {
-  task.replaces.clear();
-  for (const Holding& holding : task.need.version->grants) {
-    if (!gives_up(tables, task.need, holding, last_resort)) continue;
-    trial.release(holding.grant);
-    task.replaces.push_back(holding.id);
-  }
-}
-
-// Joins groups into so many of about the same size. They are given and returned with the largest first.
-void fold(std::vector<std::vector<std::size_t>>& groups, std::size_t count) {
-  if (groups.size() <= count) return;
-  const auto kept = std::span(groups).first(count);
-  for (const std::vector<std::size_t>& group : std::span(groups).subspan(count)) {
-    std::vector<std::size_t>& smallest = *std::ranges::min_element(kept, {}, &std::vector<std::size_t>::size);
-    smallest.insert(smallest.end(), group.begin(), group.end());
-  }
-  groups.resize(count);
-  for (std::vector<std::size_t>& group : groups) std::ranges::sort(group);
-  std::ranges::stable_sort(groups, std::greater(), &std::vector<std::size_t>::size);
-}
-
 // Its new grant would be stranded from the start.
 bool can_promote(const ledger::Tables& tables, const Need& need) {
   return need.may_promote() && !any_part(*tables.plant, *need.fallback->grant, [&](PartIndex part) {
@@ -300,8 +261,6 @@ class WithoutDegraded {
   planner::Marking closed_;
 };
 
-bool holds(const Chain& chain, GrantId grant) { return std::ranges::count(chain.grants, grant, &Holding::id) > 0; }
-
 }  // namespace
 
 // Each branch of a graph is a search, and each search reads every slot of the period on many nodes and links.
@@ -316,13 +275,14 @@ bool lacks_explanation(const ledger::Tables& tables, const Chain& chain) {
          tables.time_us < chain.changed_us + kExplainWithin;
 }
 
-RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need) {
+RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
+                   const Round::Options& round) {
   Trial trial(planner);
   for (const Holding& holding : need.version->grants) {
     if (gives_up(tables, need, holding, need.is_last_chance())) trial.release(holding.grant);
   }
   GrantId twin = 0;
-  planner::Plan plan = plan_for(tables, planner, chain, need, true, twin);
+  planner::Plan plan = plan_for(tables, planner, chain, need, true, twin, round);
   Refusal* refusal = std::get_if<Refusal>(&plan);
   return refusal != nullptr ? std::make_shared<const Refusal>(std::move(*refusal)) : nullptr;
 }
@@ -330,73 +290,58 @@ RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, cons
 Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options)
     : tasks_(std::move(tasks)),
       options_(std::move(options)),
-      group_of_(tasks_.size()),
-      stale_(tasks_.size()),
       time_us_(tables.time_us),
-      command_{.plant_version = tables.plant_version, .basis = options_.is_huge ? ledger::kAnyBasis : tables.reliefs} {
-  group_tasks(*tables.plant, false);
-  if (options_.is_large) {
-    // Drafts of one zone collide more often, but that is still quicker than one thread for most of the work.
-    if (!groups_.empty() && tasks_.size() < kFewestLargeGroups * groups_.front().size())
-      group_tasks(*tables.plant, true);
-    fold(groups_, kMostLargeGroups);
+      command_{.plant_version = tables.plant_version, .basis = options_.is_crowd ? ledger::kAnyBasis : tables.reliefs} {
+  if (options_.kind != Kind::give_up) return;
+  for (Task& task : tasks_) {
+    task.result = Result::no_room;
+    write_item(tables, task);
   }
-  // Beside a zone with most of the work, drafting the others apart would gain little and have them planned twice.
-  if (groups_.size() > 1 && width() == 1) {
-    groups_.assign(1, std::vector<std::size_t>(tasks_.size()));
-    std::iota(groups_.front().begin(), groups_.front().end(), 0);
-  }
-  for (std::size_t group = 0; group < groups_.size(); ++group) {
-    for (const std::size_t index : groups_[group]) group_of_[index] = group;
-  }
-}
-
-void Round::group_tasks(const Plant& plant, bool by_switch) {
-  groups_.clear();
-  // Their drafts often collide, and only a huge round plans those again on all threads.
-  const bool splits_programs = by_switch && options_.is_huge;
-  absl::flat_hash_map<std::size_t, std::size_t> numbers;
-  for (std::size_t index = 0; index < tasks_.size(); ++index) {
-    if (tasks_[index].only_explains()) {
-      tasks_[index].result = Result::no_room;
-      continue;
-    }
-    if (options_.gives_up) {
-      tasks_[index].result = Result::no_room;
-      tasks_[index].why =
-          make_refusal(Reason::search_gave_up, "a fault in the controller, which its log names, ended the search");
-      continue;
-    }
-    const std::size_t key =
-        options_.sifts ? index : rivals_of(plant, *tasks_[index].chain->spec, by_switch, splits_programs);
-    const auto [number, is_new] = numbers.try_emplace(key, groups_.size());
-    if (is_new) groups_.emplace_back();
-    groups_[number->second].push_back(index);
-  }
-  std::ranges::stable_sort(groups_, std::greater(), &std::vector<std::size_t>::size);
 }
 
 std::size_t Round::width() const {
-  if (groups_.empty()) return 0;
-  const std::size_t at_once = tasks_.size() / groups_.front().size();
-  return options_.is_large && at_once > 1 ? groups_.size() : at_once;
+  if (options_.kind == Kind::give_up || tasks_.empty()) return 0;
+  return options_.kind == Kind::solve ? 1 : is_pass() ? 1 + tasks_.size() / kTasksForAThread : tasks_.size();
 }
 
-void Round::anticipate(const ledger::Tables& tables, Trial& trial) const {
-  if (tables.plant_version != command_.plant_version) return;
-  for (const Task& task : tasks_) {
-    if (task.result != Result::placed) continue;
-    for (const Holding& holding : task.need.version->grants) {
-      // A verdict or a retire may have freed it since.
-      if (std::ranges::count(task.replaces, holding.id) > 0 && trial.planner().is_booked(*holding.grant))
-        trial.release(holding.grant);
-    }
-    for (const GrantPtr& grant : task.grants) trial.book(grant);
-  }
+bool Round::plan(job_pool::Workspace& workspace) {
+  if (width() == 0 || begun_ >= tasks_.size()) return false;
+  std::vector<PartIndex> opened = options_.poor;
+  opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
+  std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
+  // One chain's search for its protection can take long, and an outage must not wait for its end.
+  planner::Effort& effort = workspace.planner.search().effort();
+  effort.heed(&workspace.progress.abandoned);
+  const bool is_last = is_pass() ? pass(workspace) : options_.kind == Kind::solve || sift(workspace, opened);
+  if (is_last && !is_pass()) solve_and_write(workspace);
+  effort.heed(nullptr);
+  return is_last;
+}
+
+Task* Round::begin_task() {
+  const std::size_t index = begun_++;
+  return index < tasks_.size() ? &tasks_[index] : nullptr;
+}
+
+ledger::Repair Round::take_command(std::size_t most) {
+  const std::scoped_lock lock(writing_);
+  std::vector<ledger::Repair::Item>& items = command_.items;
+  const auto end = is_pass() && most < items.size() ? items.begin() + static_cast<std::ptrdiff_t>(most) : items.end();
+  ledger::Repair taken{
+      {std::move_iterator(items.begin()), std::move_iterator(end)}, command_.plant_version, command_.basis};
+  items.erase(items.begin(), end);
+  return taken;
 }
 
 std::span<const HitChain> Round::hit_behind(const Task& task) const {
   return {std::ranges::upper_bound(options_.hit, task.turn(), {}, &HitChain::turn), options_.hit.end()};
+}
+
+bool Round::has_last_resort(const ledger::Tables& tables, const Task& task) const {
+  const Version& version = *task.need.version;
+  const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables, version, holding); };
+  return task.need.has_last_resort() &&
+         (!hit_behind(task).empty() || options_.has_poor_paths() || std::ranges::any_of(version.grants, is_kept));
 }
 
 // Healing readmits the revoked ones, since it alone knows whether a higher priority needs their homes.
@@ -421,11 +366,26 @@ void Round::set_last_resorts_open(job_pool::Workspace& workspace, std::span<cons
   workspace.planner.set_closed_ways(closed);
 }
 
+void Round::give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+  task.replaces.clear();
+  for (const Holding& holding : task.need.version->grants) {
+    const bool goes_when_down = means == Means::as_if_down && &holding == task.need.best;
+    if (!goes_when_down && !gives_up(tables, task.need, holding, means == Means::last_resort)) continue;
+    trial.release(holding.grant);
+    task.replaces.push_back(holding.id);
+  }
+}
+
+bool Round::meets_suspect(planner::Planner& planner, const Task& task) {
+  return std::ranges::any_of(
+      task.grants, [&](const GrantPtr& grant) { return planner::meets_suspect(planner.search().bookings(), *grant); });
+}
+
 // Releases what the chain gives up, and books its draft. If that is missing or does not fit, the trial is as before.
 bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
   if (task.grants.empty()) return false;
   const std::size_t before = trial.mark();
-  give_up_own(tables, trial, task, means == Means::last_resort);
+  give_up_own(tables, trial, task, means);
   const auto is_closed = [&](PartIndex part) {
     return !is_open_to(tables, task.need, part, means == Means::last_resort);
   };
@@ -440,14 +400,11 @@ bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, M
 }
 
 // Keeps the task's draft if it has one that fits, and otherwise searches. Its grants stay booked in the trial.
-bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Hints hints) {
-  // A draft has not seen those of other groups. One that meets a suspect is kept only if no other place is found.
-  const bool meets_suspect = std::ranges::any_of(task.grants, [&](const GrantPtr& grant) {
-    return planner::meets_suspect(trial.planner().search().bookings(), *grant);
-  });
-  if (meets_suspect) {
+bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+  // A draft has not seen the others. One that meets a suspect is kept only if no other place is found.
+  if (meets_suspect(trial.planner(), task)) {
     Task anew{task.chain, task.need, task.may_wait, task.is_loser};
-    if (place(tables, trial, anew, means, hints)) {
+    if (place(tables, trial, anew, means)) {
       std::tie(task.need, task.grants, task.twin, task.replaces) =
           std::tie(anew.need, anew.grants, anew.twin, anew.replaces);
       return true;
@@ -455,15 +412,16 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   }
   if (keep_draft(tables, trial, task, means)) return true;
   const std::size_t before = trial.mark();
-  give_up_own(tables, trial, task, means == Means::last_resort);
+  give_up_own(tables, trial, task, means);
   planner::Plan plan = [&] {
     std::optional<WithoutDegraded> without_degraded;
     if (options_.has_poor_paths() && !may_take_degraded(tables, task.need))
       without_degraded.emplace(tables, trial.planner(), options_.poor);
-    planner::Plan found = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
+    planner::Plan found = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_);
     if (!is_line(task.need.spec())) {
-      split_plant_.improve(tables, trial.planner(), task.need, options_for(tables, *task.chain, task.need, false),
-                           found);
+      planner::PlanOptions options = options_for(tables, *task.chain, task.need, false);
+      options.leaves_headroom = options_.leaves_headroom;
+      split_plant_.improve(tables, trial.planner(), task.need, std::move(options), found);
     }
     return found;
   }();
@@ -476,7 +434,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
     const auto next = own != later.end() ? own + 1 : later.begin();
     if (next == later.end()) return false;
     Task other{task.chain, *next};
-    if (!place(tables, trial, other, means, hints)) return false;
+    if (!place(tables, trial, other, means)) return false;
     task = std::move(other);
     return true;
   }
@@ -484,129 +442,64 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
   return true;
 }
 
-// False if that leaves nothing to search for.
-bool Round::leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group) {
-  bool searches = false;
-  for (const std::size_t index : group) {
-    Task& task = tasks_[index];
-    const bool may_gain = task.need.mends_a_graph() || !later_needs_of(tables, *task.chain).empty();
-    std::optional<std::string> why = may_gain ? std::nullopt : connectivity_->why_cut_off(task.need.spec());
-    searches |= !why;
-    if (!why) continue;
-    task.result = Result::cut_off;
-    task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
-  }
-  return searches;
+Result Round::refusal_of(job_pool::Workspace& workspace, const Task& task) {
+  return awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off : Result::no_room;
+}
+
+bool Round::leave_out_if_cut_off(const ledger::Tables& tables, Task& task) const {
+  if (task.need.mends_a_graph() || !later_needs_of(tables, *task.chain).empty()) return false;
+  std::optional<std::string> why = connectivity_->why_cut_off(task.need.spec());
+  if (!why) return false;
+  task.result = Result::cut_off;
+  task.why = make_refusal(Reason::path_unhealthy, std::move(*why));
+  return true;
 }
 
 // A chain on its last chance is drafted with all that it may use or wait for, so that one search settles a "no".
-bool Round::draft(job_pool::Workspace& workspace) {
-  if (next_group_ >= groups_.size()) return false;
-  std::vector<PartIndex> opened = options_.poor;
-  opened.insert(opened.end(), options_.doubted.begin(), options_.doubted.end());
-  std::call_once(surveyed_, [&] { connectivity_.emplace(workspace.view, opened); });
-  if (!options_.is_huge) set_last_resorts_open(workspace, opened, true);
+bool Round::sift(job_pool::Workspace& workspace, std::span<const PartIndex> opened) {
+  set_last_resorts_open(workspace, opened, true);
   // The repairs are released from the last, so that those which an earlier task may take are the only ones to come
   // back.
   Trial without_repairs(workspace.planner);
   std::vector<std::size_t> marks{0};  // of that trial, by the number of hit chains that it lacks
-  std::vector<std::size_t> with_more_room;
+  std::vector<Task*> in_free_room;
   std::size_t taken = 0;
-  for (std::size_t group = next_group_++; group < groups_.size(); group = next_group_++) {
+  for (Task* task = begin_task(); task != nullptr; task = begin_task()) {
     ++taken;
-    if (!leave_out_cut_off(*workspace.view, groups_[group])) continue;
-    if (options_.is_huge) {
-      draft_huge_group(workspace, groups_[group], opened);
+    if (workspace.progress.abandoned || leave_out_if_cut_off(*workspace.view, *task)) continue;
+    if (task->lacks_free_room && opened.empty() && !has_last_resort(*workspace.view, *task)) {
+      task->result = Result::no_room;
       continue;
     }
-    const std::span<const HitChain> behind = hit_behind(tasks_[groups_[group].front()]);
+    const std::span<const HitChain> behind = hit_behind(*task);
     marks.resize(std::min(marks.size(), behind.size() + 1));
     for (without_repairs.undo_to(marks.back()); marks.size() <= behind.size();) {
       const HitChain& hit = behind[behind.size() - marks.size()];
       for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
       marks.push_back(without_repairs.mark());
     }
-    draft_group(workspace, groups_[group]);
-    if (!behind.empty()) with_more_room.insert(with_more_room.end(), groups_[group].begin(), groups_[group].end());
+    draft(workspace, *task);
+    // The search is a heuristic. It can fail with the room of others' repairs, and succeed without.
+    if (!behind.empty() && task->result == Result::no_room && !task->lacks_free_room) in_free_room.push_back(task);
   }
   without_repairs.undo_to(0);
-  for (const std::size_t index : with_more_room) draft_in_free_room(workspace, tasks_[index]);
+  for (Task* task : in_free_room) draft(workspace, *task);
   set_last_resorts_open(workspace, opened, false);
-  return taken > 0 && (drafted_groups_ += taken) == groups_.size();
+  return end_tasks(taken);
 }
 
-// A draft in the room of others' repairs is planned again by the merge if free room would do, which one thread cannot
-// do for thousands. So here free room comes first, and the other means are for those that find none.
-void Round::draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,
-                             std::span<const PartIndex> opened) {
-  draft_group(workspace, group);
-  std::erase_if(group, [&](std::size_t index) {
-    return tasks_[index].result != Result::no_room ||
-           (opened.empty() && !options_.has_poor_ways && hit_behind(tasks_[index]).empty());
-  });
-  if (group.empty()) return;
-  Trial without_repairs(workspace.planner);
-  for (const HitChain& hit : hit_behind(tasks_[group.front()])) {
-    for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
-  }
-  for (const std::size_t index : group) tasks_[index].lacks_free_room = true;
-  set_last_resorts_open(workspace, opened, true);
-  draft_group(workspace, group);
-  set_last_resorts_open(workspace, opened, false);
-}
-
-// The search is a heuristic. It can fail with the room of others' repairs, and succeed without.
-void Round::draft_in_free_room(job_pool::Workspace& workspace, Task& task) {
-  if (task.result != Result::no_room || workspace.progress.abandoned) return;
+void Round::draft(job_pool::Workspace& workspace, Task& task) {
   Trial trial(workspace.planner);
-  if (place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
-}
-
-void Round::draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group) {
-  Trial trial(workspace.planner);
-  const std::size_t shares = options_.sifts      ? 1
-                             : options_.is_large ? groups_.size()
-                                                 : std::min(groups_.size(), kMostShares);
-  const std::size_t edge_nodes = workspace.planner.search().topology().edge_count();
-  const Hints hints{static_cast<std::uint32_t>(shares), static_cast<std::uint32_t>(group_of_[group.front()]),
-                    options_.is_large && shares > 1 && edge_nodes >= kFewestInAShare * shares, true};
-  std::size_t refusals = 0;
-  for (const std::size_t index : group) {
-    Task& task = tasks_[index];
-    if (has_refused_enough(refusals) || workspace.progress.abandoned) return;
-    if (task.result == Result::cut_off) continue;
-    if (waits_for_home(workspace, task)) {
-      task.result = Result::no_room;
-      continue;
-    }
-    const Means means = task.need.has_last_resort() ? Means::last_resort : Means::usual;
-    // A hasty search, or one that keeps to a share, can miss what a plain one finds. A huge round has time for a plain
-    // one only as long as that has always helped.
-    const bool tries_again = is_line(task.need.spec()) && (hints.keeps_to_share || options_.effort_divisor > 1) &&
-                             (!options_.is_huge || refusals == 0);
-    const bool placed = place(*workspace.view, trial, task, means, hints) ||
-                        (tries_again && place(*workspace.view, trial, task, means));
-    task.result = placed                                                    ? Result::placed
-                  : awaits_a_part(*workspace.view, workspace.planner, task) ? Result::cut_off
-                                                                            : Result::no_room;
-    refusals += placed ? 0 : refusals_in(*workspace.view->plant, task);
+  if (waits_for_home(workspace, task)) {
+    task.result = Result::no_room;
+  } else if (place(*workspace.view, trial, task, task.need.has_last_resort() ? Means::last_resort : Means::usual)) {
+    task.result = Result::placed;
+  } else {
+    task.result = refusal_of(workspace, task);
   }
 }
 
-void Round::refresh(const ledger::Ledger& ledger) {
-  for (std::size_t index = 0; index < tasks_.size(); ++index)
-    stale_[index] = ledger.find(tasks_[index].chain->id()) != tasks_[index].chain;
-  for (HitChain& hit : options_.hit) {
-    const ChainPtr chain = ledger.find(hit.chain->id());
-    const bool is_same = chain && ledger::turn_of(*chain) == hit.turn();
-    std::erase_if(hit.repairs, [&](GrantId repair) { return !is_same || !holds(*chain, repair); });
-    hit.chain = chain;
-  }
-  std::erase_if(options_.hit, [](const HitChain& hit) { return hit.repairs.empty(); });
-}
-
-void Round::merge(job_pool::Workspace& workspace) {
-  if (options_.gives_up) return write_item(workspace, tasks_.front());
+void Round::solve_and_write(job_pool::Workspace& workspace) {
   Trial trial(workspace.planner);
   const std::vector<Task*> order = solve(workspace, trial);
   for (Task* task : order) explain_or_place(workspace, trial, *task);
@@ -615,7 +508,10 @@ void Round::merge(job_pool::Workspace& workspace) {
       trial.undo_to(before);
   }
   for (const PartIndex part : options_.opened.parts) workspace.planner.set_open(part, false);
-  for (Task* task : order) write_item(workspace, *task);
+  for (Task* task : order) {
+    if (task->only_explains()) explain_revoked(workspace, *task);
+    write_item(*workspace.view, *task);
+  }
   set_open(workspace, options_.opened.parts, false);
 }
 
@@ -627,11 +523,17 @@ void Round::discard() {
 void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task) {
   if (!options_.explains || task.result != Result::no_room || task.only_explains() || !task.need.is_last_chance())
     return;
-  task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
+  task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need, options_);
   if (!task.why && place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
 }
 
-void Round::write_item(job_pool::Workspace& workspace, Task& task) {
+void Round::explain_revoked(job_pool::Workspace& workspace, Task& task) const {
+  task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need, options_);
+  if (!task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
+  task.result = Result::no_room;
+}
+
+void Round::write_item(const ledger::Tables& tables, Task& task) {
   task.awaits_drains = options_.next_drained_us && awaits_drains(task.need, time_us_, *options_.next_drained_us);
   if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
   const bool spares_reserve = task.need.kind >= Need::escape && task.need.fallback != nullptr && task.may_wait;
@@ -642,26 +544,21 @@ void Round::write_item(job_pool::Workspace& workspace, Task& task) {
                             .spec_revision = version.spec_revision,
                             .generation = version.generation,
                             .is_loser = task.is_loser};
-  item.promotes = task.promotes =
-      task.result != Result::untried && !spares_reserve && can_promote(*workspace.view, task.need);
+  item.promotes = task.promotes = task.result != Result::untried && !spares_reserve && can_promote(tables, task.need);
   if (task.result == Result::placed) {
     item.grants = task.grants;
     item.replaces = task.replaces;
     item.twin = task.twin;
     item.preempts = task.preempts;
     if (task.need.has_lost_a_sink && task.need.kind == Need::branch) {
-      if (GrantPtr rest = remnant_for(*workspace.view, version, task.need)) item.remnant = std::move(rest);
+      if (GrantPtr rest = remnant_for(tables, version, task.need)) item.remnant = std::move(rest);
     }
-  } else if (task.result != Result::untried && (task.only_explains() || task.need.is_last_chance())) {
-    if (version.over() && workspace.progress.abandoned) task.result = Result::untried;
-    if (task.result == Result::no_room && options_.explains && task.only_explains())
-      task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need);
-    if (version.over() && task.result == Result::untried) return;
-    if (version.over() && !task.why) task.why = make_refusal(Reason::no_room, "room has opened since then");
+  } else if (task.result != Result::untried && !is_pass() && (task.only_explains() || task.need.is_last_chance())) {
     item.revocation = revocation_of(task);
   } else if (!item.promotes) {
     return;
   }
+  const std::scoped_lock lock(writing_);
   command_.items.push_back(std::move(item));
 }
 

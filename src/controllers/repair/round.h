@@ -36,12 +36,13 @@ struct Task {
   bool is_loser = false;  // this round takes its repair, and `chain` is its status after that
 
   Result result = Result::untried;
-  job_pool::Grants grants;
+  job_pool::Grants grants;  // until it has been tried, a draft that is kept if it still fits
   GrantId twin = 0;
   std::vector<GrantId> replaces;
   std::vector<ledger::Repair::Loser> preempts;
   bool awaits_drains = false;    // it is `in_doubt` for grants that are about to be freed
-  bool lacks_free_room = false;  // its draft has shown that, so the merge goes straight to its last resort
+  bool lacks_free_room = false;  // a pass has shown that, so the solve goes straight to its last resort
+  bool is_ahead = false;         // its grants may fit only once its path is down
   bool promotes = false;         // failing the grants, its fallback becomes its grant
   RefusalPtr why;                // it has no place, if that is known
 
@@ -60,15 +61,14 @@ struct HitChain {
   }
 };
 
-// The planning of one Repair command, in two steps.
+// The planning for some chains, in the order of their turns. It is one of two kinds.
 //
-// First any number of threads draft plans for groups of chains, each group as if it were alone. Then one thread merges
-// the drafts in the order of the tasks, and plans again those that collide. So no task loses room to a lower priority,
-// and the result does not depend on the number of threads. At a final verdict, the chains that the failure
-// has hit and that have a repair take part in the merge too.
+// A *pass* (pass.cpp) gives a crowd free room, on all threads, and its places are proposed while it goes on.
+// A *solve* (solve.cpp) keeps strictly to the order, on one thread, and gives one command. At a final verdict, the
+// chains that the failure has hit and that have a repair take part in it too. Where many are expected to find no place,
+// all threads first *sift* the chains: each is searched as if it were alone, since a "no" collides with nothing.
 //
-// Each step leaves its planner as it found it. That planner must have booked just what the ledger held when the round
-// was made, or last refreshed.
+// Each thread's planner must have booked just what the ledger held when the round was made.
 class Round {
  public:
   // Room that chains did not have when they were revoked.
@@ -77,17 +77,21 @@ class Round {
     std::vector<PartIndex> parts;
   };
 
+  enum class Kind : std::uint8_t {
+    pass,
+    solve,
+    sifted_solve,
+    give_up,  // nothing is searched, and each task has no place
+  };
+
   struct Options {
-    // Most are expected to find no place. Each is then a group by itself, since a "no" collides with nothing.
-    // Otherwise a group is the chains of one zone or of one batched program, which would all reach for the same room.
-    bool sifts = false;
-    // See Sizes. The groups of a large round are few, and each keeps to its own share of the nodes. It does not sift.
-    bool is_large = false;
-    bool is_huge = false;
-    std::int64_t effort_divisor = 1;  // as in planner::PlanOptions
-    bool explains = false;            // a chain without room gets the numbers, at the cost of several more searches
-    bool are_chains_out = false;      // some have no path at all, in this round or not
-    bool is_homecoming = false;       // see Queue::set_homecoming
+    Kind kind = Kind::solve;
+    bool is_crowd = false;            // see Sizes
+    std::int64_t effort_divisor = 1;  // these two as in planner::PlanOptions
+    bool leaves_headroom = false;
+    bool explains = false;        // a chain without room gets the numbers, at the cost of several more searches
+    bool are_chains_out = false;  // some have no path at all, in this round or not
+    bool is_homecoming = false;   // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<HitChain> hit;              // by their turns
     std::vector<PartIndex> poor;            // held or degraded
@@ -96,87 +100,81 @@ class Round {
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
-    bool gives_up = false;  // a check fails whenever its one chain is planned, so it is taken to have no place
 
     [[nodiscard]] bool has_poor_paths() const { return !poor.empty() || has_poor_ways; }
   };
 
-  // How one search differs from a plain one. The first three are those of planner::PlanOptions.
-  struct Hints {
-    std::uint32_t shares;
-    std::uint32_t share;
-    bool keeps_to_share;
-    bool is_hasty;  // Options::effort_divisor applies
-  };
-
   Round(const ledger::Tables& tables, std::vector<Task> tasks, Options options);
 
-  // How many threads its drafting can keep busy.
+  // How many threads it can keep busy. With none, it is planned already.
   [[nodiscard]] std::size_t width() const;
-  // Drafts groups until none is left. Several threads may call it at once. True for the call that finishes the last.
-  bool draft(job_pool::Workspace& workspace);
-  // Leaves out the chains that have changed since the round was made.
-  void refresh(const ledger::Ledger& ledger);
-  void merge(job_pool::Workspace& workspace);
-  // Books and releases what its command will, for a round that is planned before the ledger has that command.
-  void anticipate(const ledger::Tables& tables, Trial& trial) const;
+  // Several threads may call it at once. True for the call that completes the plan, which need not be the last to end.
+  bool plan(job_pool::Workspace& workspace);
+  // It ends as soon as it has been worth starting. What has been planned by then stands, and the rest stays untried.
+  void wind_up() { is_winding_up_ = true; }
+  // The items that have not been taken yet: of a pass at any time and up to `most`, of others all once it is planned.
+  [[nodiscard]] ledger::Repair take_command(std::size_t most = SIZE_MAX);
   // Instead of the steps that are left: nothing has been tried.
   void discard();
 
   [[nodiscard]] const std::vector<Task>& tasks() const { return tasks_; }
-  [[nodiscard]] bool is_large() const { return options_.is_large; }
-  [[nodiscard]] bool is_huge() const { return options_.is_huge; }
+  [[nodiscard]] bool is_for_a_crowd() const { return options_.is_crowd; }
+  [[nodiscard]] bool is_pass() const { return options_.kind == Kind::pass; }
   [[nodiscard]] bool keeps_room() const { return !options_.untried.empty(); }
-  [[nodiscard]] const ledger::Repair& command() const { return command_; }
 
  private:
-  enum class Means : std::uint8_t { usual, last_resort };
+  enum class Means : std::uint8_t {
+    usual,
+    as_if_down,  // also the room of its own grant, which is only suspect
+    last_resort,
+  };
 
-  // A "no" costs the longest search. After so many in a row of work, the rest are left to a round that sifts in
-  // parallel.
-  static constexpr std::size_t kMostRefusals = 16;
+  class Pass;
+  class Solve;
 
-  // That of a large graph counts as several.
-  static std::size_t refusals_in(const Plant& plant, const Task& task) {
-    return 1 + weight_of(plant, task.need.spec()) / 8;
-  }
-  [[nodiscard]] bool has_refused_enough(std::size_t refusals) const {
-    return refusals >= kMostRefusals && !options_.is_huge;
-  }
-
-  class Solve;  // the merge itself
-
+  // Null if none is left.
+  Task* begin_task();
+  // True if those were the last.
+  bool end_tasks(std::size_t count) { return count > 0 && (ended_ += count) == tasks_.size(); }
   // Those of Options::hit that come after the task.
   [[nodiscard]] std::span<const HitChain> hit_behind(const Task& task) const;
+  // Whether it has more to choose from than the free room.
+  [[nodiscard]] bool has_last_resort(const ledger::Tables& tables, const Task& task) const;
   // Those parts, and the ways that are merely degraded if this round may use them.
   void set_last_resorts_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) const;
-  void group_tasks(const Plant& plant, bool by_switch);
-  [[nodiscard]] bool leave_out_cut_off(const ledger::Tables& tables, const std::vector<std::size_t>& group);
-  void draft_huge_group(job_pool::Workspace& workspace, std::vector<std::size_t> group,
-                        std::span<const PartIndex> opened);
-  void draft_group(job_pool::Workspace& workspace, const std::vector<std::size_t>& group);
-  void draft_in_free_room(job_pool::Workspace& workspace, Task& task);
+  bool leave_out_if_cut_off(const ledger::Tables& tables, Task& task) const;
+  bool sift(job_pool::Workspace& workspace, std::span<const PartIndex> opened);
+  void draft(job_pool::Workspace& workspace, Task& task);
+  static void give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
   static bool keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
-  bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means, Hints hints = {});
+  static bool meets_suspect(planner::Planner& planner, const Task& task);
+  bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
+  // After a search in vain.
+  [[nodiscard]] static Task::Result refusal_of(job_pool::Workspace& workspace, const Task& task);
   [[nodiscard]] bool waits_for_home(job_pool::Workspace& workspace, const Task& task) const;
   static void set_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open);
+  bool pass(job_pool::Workspace& workspace);
   // Returns the tasks and the losers, in the order in which they have had their turns.
   std::vector<Task*> solve(job_pool::Workspace& workspace, Trial& trial);
+  void solve_and_write(job_pool::Workspace& workspace);
   void explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task);
-  void write_item(job_pool::Workspace& workspace, Task& task);
+  void explain_revoked(job_pool::Workspace& workspace, Task& task) const;
+  void write_item(const ledger::Tables& tables, Task& task);
 
   std::vector<Task> tasks_;
   Options options_;
-  std::vector<std::vector<std::size_t>> groups_;  // of tasks; the largest first
-  std::vector<std::size_t> group_of_;
-  std::vector<bool> stale_;  // beside the tasks
-  std::atomic<std::size_t> next_group_ = 0;
-  std::atomic<std::size_t> drafted_groups_ = 0;
+  std::atomic<std::size_t> begun_ = 0;  // tasks
+  std::atomic<std::size_t> ended_ = 0;
+  std::atomic<bool> is_winding_up_ = false;
+  std::atomic<bool> is_ahead_ = false;     // a pass now plans as if the suspect paths were down
+  std::mutex booking_;                     // guards the next
+  std::vector<job_pool::Booking> booked_;  // what the tasks of a pass have booked and released so far
   std::once_flag surveyed_;
   std::optional<Connectivity> connectivity_;
   SplitPlant split_plant_;
   std::deque<Task> losers_;
-  Micros time_us_;  // of the ledger, when the round was made
+  Micros time_us_;      // of the ledger, when the round was made
+  std::mutex writing_;  // guards the next
   ledger::Repair command_;
 };
 
@@ -184,6 +182,6 @@ class Round {
 bool lacks_explanation(const ledger::Tables& tables, const Chain& chain);
 // Searches once more for what the chain needs, and says what is short. Null if it finds a place after all.
 RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                   const ledger::Need& need);
+                   const ledger::Need& need, const Round::Options& round = {});
 
 }  // namespace hollowmere::repair

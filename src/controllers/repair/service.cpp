@@ -4,13 +4,23 @@
 
 #include "model/chain_diff.h"
 #include "model/timers.h"
-#include "planner/grant_search.h"
 
 namespace hollowmere::repair {
+namespace {
+
+// While a pass goes on, its places are proposed so often, and so many entries may be on their way.
+constexpr Duration kProposeEvery = std::chrono::milliseconds(4);
+constexpr std::size_t kMostEntries = 3;
+// A crowd's solve is on one thread, and gives nothing until it ends. So it leaves the rest to a pass after so long.
+constexpr Duration kLongestSolve = std::chrono::milliseconds(80);
+// When chains have run out of time, their revocation waits no longer than this for the round under way.
+constexpr Duration kWindUpWithin = std::chrono::milliseconds(40);
+
+}  // namespace
 
 void Service::reset(const ledger::Ledger& ledger) {
-  if (run_) std::exchange(run_, nullptr)->progress->abandoned = true;
-  committing_ = nullptr;
+  if (run_) run_->progress->abandoned = true;
+  run_ = nullptr;
   reported_.clear();
   queue_.reset(ledger);
 }
@@ -34,6 +44,8 @@ void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex
     reported_.push_back(index_of_part(part));
     if (run_ && run_->is_early) run_->progress->abandoned = true;
   }
+  // Its chains may have more to choose from now, or others may come before them.
+  if (run_ && run_->round->is_pass() && !parts.empty()) run_->round->wind_up();
 }
 
 // A dead node's links are reported one by one. Planning for all its chains together gives the higher priorities the
@@ -58,91 +70,93 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
     reported_.clear();
     if (run_) run_->is_early = false;
   }
-  if (committing_ && committing_->pending == 0) {
-    const std::shared_ptr<Run> done = std::exchange(committing_, nullptr);
-    const bool is_as_planned = queue_.on_round(ledger, *done->round, done->waits, now);
-    if (run_ && !is_as_planned && !run_->round->is_huge()) run_->progress->abandoned = true;
-  }
+  const HostTime gives_up_at = queue_.keep_time(ledger, now, leading);
   if (run_ && (!leading || queue_.should_yield())) run_->progress->abandoned = true;
-  if (run_ && run_->pending == 0) advance(ledger, now);
-  if (!run_ && leading) {
-    if (const std::shared_ptr<Round> round = queue_.next_round(ledger, now)) start(round);
+  if (run_ && run_->round->is_for_a_crowd() && !run_->round->is_pass() && now >= run_->began + kLongestSolve)
+    run_->round->wind_up();
+  if (run_) advance(ledger, now);
+  end_for_the_overdue(ledger, gives_up_at, now);
+  while (!run_ && leading) {
+    queue_.keep_time(ledger, now, leading);
+    const std::shared_ptr<Round> round = queue_.next_round(ledger, now);
+    if (!round) break;
+    start(round);
+    run_->began = now;
+    advance(ledger, now);
   }
-  next_due_ = run_      ? (run_->is_early ? std::optional(gathered) : std::nullopt)
-              : leading ? queue_.next_due(ledger.tables())
-                        : std::nullopt;
+  next_due_ = leading ? queue_.next_due(ledger.tables()) : std::nullopt;
+  const auto wake_at = [&](HostTime time) {
+    if (time > now) next_due_ = std::min(next_due_.value_or(time), time);
+  };
+  if (const HostTime at = queue_.keep_time(ledger, now, leading); at != host_time(kNever))
+    wake_at(at > now ? at : at + kWindUpWithin);
+  if (run_ && run_->is_early) wake_at(gathered);
+  if (run_ && run_->round->is_for_a_crowd() && !run_->is_planned) wake_at(now + kProposeEvery);
 }
 
 void Service::start(const std::shared_ptr<Round>& round) {
-  run_ = std::make_shared<Run>(Run{.round = round, .is_early = !reported_.empty()});
   const std::size_t threads = std::min(round->width(), pool_.width(job_pool::Lane::repair));
-  const bool alone = threads <= 1;
-  // In a large failure the controller's thread is busy, so the merge does not wait for it to hand out another job.
-  if (alone || round->is_large()) run_->phase = Run::Phase::merging;
-  for (std::size_t thread = 0; thread < std::max<std::size_t>(threads, 1); ++thread) {
-    submit(
-        [round, alone](job_pool::Workspace& workspace) {
-          const bool is_last = round->draft(workspace);
-          if (alone || (is_last && round->is_large())) round->merge(workspace);
-        },
-        thread);
+  run_ = std::make_shared<Run>(
+      Run{.round = round, .jobs = threads, .is_planned = threads == 0, .is_early = threads > 0 && !reported_.empty()});
+  for (std::size_t thread = 0; thread < threads; ++thread) {
+    const auto is_last = std::make_shared<bool>();
+    pool_.submit({.lane = job_pool::Lane::repair,
+                  .work =
+                      [round, is_last](job_pool::Workspace& workspace) {
+                        *is_last = round->plan(workspace);
+                        return job_pool::Grants();
+                      },
+                  .done =
+                      [run = run_, is_last](const job_pool::Hold& /*hold*/) {
+                        --run->jobs;
+                        run->is_planned |= *is_last;
+                      },
+                  .size = round->tasks().size(),
+                  .wants_view = true,
+                  .thread = thread,
+                  .progress = run_->progress,
+                  .failed = [run = run_] { run->has_failed = true; }});
   }
 }
 
-// The job sees the ledger as it is now, which lacks the round that is being committed.
-void Service::submit(std::function<void(job_pool::Workspace&)> step, std::size_t thread) {
-  const std::shared_ptr<const Round> ahead = committing_ ? committing_->round : nullptr;
-  const auto work = [ahead, step = std::move(step)](job_pool::Workspace& workspace) {
-    Trial trial(workspace.planner);
-    if (ahead) ahead->anticipate(*workspace.view, trial);
-    // One chain's search for its protection can take long, and an outage must not wait for its end.
-    planner::Effort& effort = workspace.planner.search().effort();
-    effort.heed(&workspace.progress.abandoned);
-    step(workspace);
-    effort.heed(nullptr);
-    return job_pool::Grants();
-  };
-  ++run_->pending;
-  pool_.submit({.lane = job_pool::Lane::repair,
-                .work = work,
-                .done = [run = run_](const job_pool::Hold& /*hold*/) { --run->pending; },
-                .size = run_->round->tasks().size(),
-                .wants_view = true,
-                .thread = thread,
-                .progress = run_->progress,
-                .failed = [run = run_] { run->has_failed = true; }});
+// The round's entries are ahead of the revocations in the log, and the ledger revokes no chain that has got a place.
+void Service::end_for_the_overdue(const ledger::Ledger& ledger, HostTime due_at, HostTime now) {
+  if (!run_ || now < due_at) return;
+  run_->round->wind_up();
+  if (now < due_at + kWindUpWithin || run_->is_proposed) return;
+  std::exchange(run_, nullptr)->progress->abandoned = true;
+  queue_.drop_round(ledger);
 }
 
 void Service::advance(const ledger::Ledger& ledger, HostTime now) {
-  const std::shared_ptr<Round> round = run_->round;
-  const bool is_abandoned = run_->progress->abandoned;
-  if (!is_abandoned && run_->phase == Run::Phase::drafting) {
-    run_->phase = Run::Phase::merging;
-    round->refresh(ledger);
-    return submit([round](job_pool::Workspace& workspace) { round->merge(workspace); }, 0);
-  }
-  if (committing_ || (!is_abandoned && run_->is_early)) return;
-  if (!is_abandoned && !round->command().items.empty()) return propose(ledger);
-  if (is_abandoned) round->discard();
-  const bool has_failed = std::exchange(run_, nullptr)->has_failed;
-  queue_.on_round(ledger, *round, false, now);
-  if (has_failed) queue_.on_failed_check(*round, now);
+  const bool is_abandoned = run_->progress->abandoned && !run_->is_proposed;
+  if (!is_abandoned && !run_->is_early) propose_what_is_ready(now);
+  if (run_->entries > 0 || (is_abandoned ? run_->jobs > 0 : !run_->is_proposed)) return;
+  const std::shared_ptr<Run> run = std::exchange(run_, nullptr);
+  if (is_abandoned) run->round->discard();
+  queue_.on_round(ledger, *run->round, run->waits, now);
+  if (is_abandoned && run->has_failed) queue_.on_failed_check(*run->round, now);
 }
 
-void Service::propose(const ledger::Ledger& ledger) {
-  committing_ = std::exchange(run_, nullptr);
-  committing_->pending = 1;
-  const Round& round = *committing_->round;
-  queue_.on_proposed(ledger, round);
-  job_pool::Grants grants;
-  for (const ledger::Repair::Item& item : round.command().items)
-    grants.insert(grants.end(), item.grants.begin(), item.grants.end());
-  // The hold keeps new requests off the room until the ledger has the command.
-  log_.propose({round.command()},
-               [run = committing_, hold = pool_.hold(std::move(grants))](const ledger::CommitResult& result) {
-                 run->pending = 0;
-                 run->waits = result.outcome.waits;
-               });
+void Service::propose_what_is_ready(HostTime now) {
+  Run& run = *run_;
+  while (!run.is_proposed && run.entries < kMostEntries &&
+         (run.is_planned || (run.round->is_pass() && now >= run.proposed_at + kProposeEvery))) {
+    ledger::Repair repair = run.round->take_command(largest_entry_);
+    run.is_proposed = run.is_planned && (!run.round->is_pass() || repair.items.size() < largest_entry_);
+    if (repair.items.empty()) return;
+    job_pool::Grants grants;
+    for (const ledger::Repair::Item& item : repair.items)
+      grants.insert(grants.end(), item.grants.begin(), item.grants.end());
+    ++run.entries;
+    run.proposed_at = now;
+    // The hold keeps new requests off the room until the ledger has the command.
+    log_.propose({std::move(repair)},
+                 [run = run_, hold = pool_.hold(std::move(grants))](const ledger::CommitResult& result) {
+                   --run->entries;
+                   run->waits |= result.outcome.waits;
+                 });
+  }
 }
 
 }  // namespace hollowmere::repair

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -17,7 +16,7 @@ namespace hollowmere::repair {
 class Service {
  public:
   Service(ledger::CommandLog& log, job_pool::Pool& pool, Sizes sizes = {})
-      : log_(log), pool_(pool), queue_(SIZE_MAX, true, sizes) {}
+      : log_(log), pool_(pool), queue_(SIZE_MAX, true, sizes), largest_entry_(sizes.largest_entry) {}
 
   void reset(const ledger::Ledger& ledger);
   void on_change(const ledger::Ledger& ledger, const ledger::StatusChange& change);
@@ -32,17 +31,19 @@ class Service {
   void work(const ledger::Ledger& ledger, HostTime now, bool leading);
   // When work() has something to do though nothing else happens.
   [[nodiscard]] std::optional<HostTime> next_due() const { return next_due_; }
-  [[nodiscard]] bool is_idle() const { return !run_ && !committing_; }
+  [[nodiscard]] bool is_idle() const { return !run_; }
 
  private:
   // A round on its way. Callbacks note what has happened, and work() acts on it.
   struct Run {
-    enum class Phase : std::uint8_t { drafting, merging };
-
     std::shared_ptr<Round> round;
     job_pool::ProgressPtr progress = std::make_shared<job_pool::Progress>();
-    Phase phase = Phase::drafting;
-    std::size_t pending = 0;  // jobs, or the command
+    std::size_t jobs = 0;      // that have not ended
+    std::size_t entries = 0;   // on their way into the log
+    bool is_planned = false;   // though a thread that came too late for it may not have ended its job
+    bool is_proposed = false;  // all of it
+    HostTime began;
+    HostTime proposed_at = kLongAgo;
     bool waits = false;
     // Reports are still gathering. It is planned in case no more come, and is proposed only once that is clear.
     bool is_early = false;
@@ -51,15 +52,15 @@ class Service {
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
   void start(const std::shared_ptr<Round>& round);
-  void submit(std::function<void(job_pool::Workspace&)> step, std::size_t thread);
-  void propose(const ledger::Ledger& ledger);
+  void end_for_the_overdue(const ledger::Ledger& ledger, HostTime due_at, HostTime now);
+  void propose_what_is_ready(HostTime now);
   void advance(const ledger::Ledger& ledger, HostTime now);
 
   ledger::CommandLog& log_;
   job_pool::Pool& pool_;
   Queue queue_;
-  std::shared_ptr<Run> run_;         // that is being planned
-  std::shared_ptr<Run> committing_;  // the one before it
+  std::size_t largest_entry_;
+  std::shared_ptr<Run> run_;
   std::optional<HostTime> next_due_;
 
   // The links whose reports are gathering, and when the first and the last were reported.

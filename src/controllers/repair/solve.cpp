@@ -1,4 +1,4 @@
-// The merge of a round: one pass over its chains, by priority and then by deadline.
+// The solve of a round: its chains one after another, by priority and then by deadline.
 //
 // Each chain that is out takes free room if there is any. At its final verdict it may also take the room of the flagged
 // repairs that come after it. A hit chain keeps its repair if that still fits when its own turn comes. Otherwise it is
@@ -18,90 +18,44 @@ using Result = Task::Result;
 class Round::Solve {
  public:
   Solve(Round& round, job_pool::Workspace& workspace, Trial& trial)
-      : round_(round), workspace_(workspace), tables_(*workspace.view), trial_(trial), upset_(round.groups_.size()) {
+      : round_(round), workspace_(workspace), tables_(*workspace.view), trial_(trial) {
     for (Task& task : round.tasks_) order_.push_back(&task);
   }
 
   std::vector<Task*> run() {
-    if (round_.options_.is_huge) {
-      begin_huge_round();
-    } else if (round_.options_.is_large && merge_out_of_order()) {
-      return std::move(order_);
-    }
     while (next_ < order_.size()) {
       if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
     }
     for (Task* task : order_) leave_to_next_round_if_in_doubt(*task);
-    if (!round_.options_.is_huge) await_room_of_the_revoked();
+    if (!round_.options_.is_crowd) await_room_of_the_revoked();
     return std::move(order_);
   }
 
  private:
-  // Planning so many again takes about as long as a further round.
-  static constexpr int kManyCollisions = 48;
-  static constexpr int kFewCollisions = 8;
+  // A "no" costs the longest search. After so many of one kind, the rest are left to a round that sifts them.
+  static constexpr std::size_t kMostRefusals = 16;
+  // Releasing and booking the hit chains' repairs is worth so many tries, even if it is to end.
+  static constexpr std::size_t kFewestLastResorts = 8;
   static constexpr std::ptrdiff_t kMostRevokedInTurn = 8;
 
-  [[nodiscard]] std::size_t index_of(const Task& task) const { return &task - round_.tasks_.data(); }
-  [[nodiscard]] bool is_stale(const Task& task) const { return !task.is_loser && round_.stale_[index_of(task)]; }
+  [[nodiscard]] bool is_sifted() const { return round_.options_.kind == Kind::sifted_solve; }
 
-  // A drafted "no" stands as long as the drafts before it in its group do, and the repairs that come before it.
+  [[nodiscard]] bool must_end() const {
+    return workspace_.progress.abandoned || (round_.is_winding_up_ && last_resorts_ >= kFewestLastResorts);
+  }
+
+  // That of a large graph counts as several.
+  [[nodiscard]] std::size_t refusals_in(const Task& task) const {
+    return 1 + weight_of(*tables_.plant, task.need.spec()) / 8;
+  }
+
+  // A sifted "no" stands as long as the repairs that come before it do. In a crowd, a little room that one of those
+  // leaves is not worth searching for all the others again.
   [[nodiscard]] bool stands(const Task& task) const {
-    if (task.is_loser || is_stale(task)) return false;
+    if (task.is_loser) return false;
     if (task.only_explains() || task.result == Result::cut_off) return true;
-    const bool is_upset = upset_[round_.group_of_[index_of(task)]] || (first_loser_ && task.turn() >= *first_loser_);
-    return task.result == Result::no_room && task.grants.empty() && (!is_upset || round_.options_.is_huge);
-  }
-
-  [[nodiscard]] bool has_last_resort(const Task& task) const {
-    const Version& version = *task.need.version;
-    const auto is_kept = [&](const Holding& holding) { return !ledger::is_lost(tables_, version, holding); };
-    return task.need.has_last_resort() && (!round_.hit_behind(task).empty() || round_.options_.has_poor_paths() ||
-                                           std::ranges::any_of(version.grants, is_kept));
-  }
-
-  // A chain that is planned again in its turn takes the best room, which a later draft has too, and so on. So a large
-  // round first books all the drafts that fit. Those tasks come first in the order now, and this gives the others.
-  std::vector<Task*> keep_drafts() {
-    std::vector<Task*> rest;
-    for (Task* task : std::exchange(order_, {})) {
-      const bool is_kept = task->result == Result::placed && keep_draft(tables_, trial_, *task, Means::usual);
-      (is_kept ? order_ : rest).push_back(task);
-    }
-    return rest;
-  }
-
-  // Before the final verdict, the order matters only if a chain has lost its place to a later one and finds no other.
-  // False if so, or if it may matter anyway. The trial and the order are then as before.
-  bool merge_out_of_order() {
-    const auto needs_order = [](const Task* task) { return task->result == Result::untried || task->need.is_final(); };
-    if (std::ranges::any_of(order_, needs_order)) return false;
-    const std::vector<Task*> in_order = order_;
-    const std::size_t before = trial_.mark();
-    for (Task* task : keep_drafts()) {
-      order_.push_back(task);
-      if (task->result != Result::placed || round_.place(tables_, trial_, *task, Means::usual)) continue;
-      trial_.undo_to(before);
-      order_ = in_order;
-      return false;
-    }
-    return true;
-  }
-
-  // The tasks of a huge round have one priority, so they keep no order. If many drafts collide, all but a few are left
-  // to the next round, which plans them on all threads.
-  void begin_huge_round() {
-    const std::vector<Task*> rest = keep_drafts();
-    next_ = order_.size();
-    const auto has_collided = [](const Task* task) { return task->result == Result::placed && !task->lacks_free_room; };
-    const bool are_many = std::ranges::count_if(rest, has_collided) > kManyCollisions;
-    for (int collided = 0; Task * task : rest) {
-      if (are_many && has_collided(task) && ++collided > kFewCollisions) {
-        task->result = Result::untried;
-      } else {
-        order_.push_back(task);
-      }
-    }
+    const bool is_upset = first_loser_ && task.turn() >= *first_loser_ && !round_.options_.is_crowd;
+    return task.result == Result::no_room && task.grants.empty() && !is_upset;
   }
 
   // Releasing the hit chains' repairs is slow, so it is done once for each series of tasks that find no free room. This
@@ -110,7 +64,7 @@ class Round::Solve {
     std::optional<std::size_t> first;
     for (desperate_.clear(); next_ < order_.size(); ++next_) {
       Task& task = *order_[next_];
-      if (stands(task)) continue;
+      if (stands(task) || (!is_sifted() && !task.is_loser && round_.leave_out_if_cut_off(tables_, task))) continue;
       keep_room_before(task);
       const std::size_t before = trial_.mark();
       try_free_room(task);
@@ -119,7 +73,8 @@ class Round::Solve {
         trial_.undo_to(before);
         break;
       }
-      if (task.result == Result::placed || task.result == Result::untried || !has_last_resort(task)) continue;
+      if ((task.result != Result::no_room && task.result != Result::in_doubt) || !round_.has_last_resort(tables_, task))
+        continue;
       desperate_.push_back(&task);
       if (!first) first = next_;
     }
@@ -136,28 +91,38 @@ class Round::Solve {
 
   void try_free_room(Task& task) {
     // No chain is placed before an earlier one has been tried.
-    has_stopped_ |=
-        task.result == Result::untried || round_.has_refused_enough(refusals_) || workspace_.progress.abandoned;
+    has_stopped_ |= refusals_ >= kMostRefusals || must_end();
     const job_pool::Grants drafted = task.grants;
-    if (has_stopped_ || is_stale(task)) {
+    if (has_stopped_) {
       task.result = Result::untried;
     } else if (round_.waits_for_home(workspace_, task)) {
       task.result = Result::no_room;
-    } else if (!task.lacks_free_room &&
-               round_.place(tables_, trial_, task, Means::usual, {.is_hasty = refusals_ > 0})) {
+    } else if (task.lacks_free_room ? keep_draft(tables_, trial_, task, Means::usual)
+                                    : round_.place(tables_, trial_, task, Means::usual)) {
       task.result = Result::placed;
     } else {
       const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
       const auto is_in_doubt = [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_doubted); };
       const bool waits = keeps_room_ || (task.may_wait && std::ranges::any_of(drafted, is_in_doubt));
-      task.result = waits ? Result::in_doubt : Result::no_room;
-      refusals_ += refusals_in(*tables_.plant, task);
+      task.result = waits ? Result::in_doubt : refusal_of(workspace_, task);
+      refusals_ += task.lacks_free_room ? 0 : refusals_in(task);
     }
-    if (!task.is_loser && !drafted.empty() && (task.result != Result::placed || task.grants != drafted))
-      upset_[round_.group_of_[index_of(task)]] = true;
   }
 
-  // For the series from `first` up to `next_`. It ends early if a loser comes before the rest of it.
+  void try_last_resort(Task& task) {
+    if (last_refusals_ >= kMostRefusals || must_end()) {
+      task.result = Result::untried;
+      has_stopped_ = true;
+    } else if (round_.place(tables_, trial_, task, Means::last_resort)) {
+      task.result = Result::placed;
+    } else {
+      last_refusals_ += refusals_in(task);
+    }
+    ++last_resorts_;
+  }
+
+  // For the series from `first` up to `next_`. It ends early if a loser comes before the rest of it, unless it is the
+  // round's last.
   void use_last_resort(std::size_t first) {
     std::vector<HitChain>& all = round_.options_.hit;
     auto hit = all.end() - std::ssize(round_.hit_behind(*order_[first]));
@@ -170,10 +135,8 @@ class Round::Solve {
     for (const std::size_t end = std::exchange(next_, first); next_ < end; ++next_) {
       Task& task = *order_[next_];
       for (; hit != all.end() && hit->turn() <= task.turn(); ++hit) has_loser |= !keeps_its_repairs(*hit);
-      if (has_loser) break;
-      if (std::ranges::count(desperate_, &task) > 0 &&
-          round_.place(tables_, trial_, task, Means::last_resort, {.is_hasty = true}))
-        task.result = Result::placed;
+      if (has_loser && !round_.is_winding_up_) break;
+      if (std::ranges::count(desperate_, &task) > 0) try_last_resort(task);
     }
     round_.set_last_resorts_open(workspace_, round_.options_.poor, false);
     for (; hit != all.end(); ++hit) keeps_its_repairs(*hit);
@@ -189,7 +152,12 @@ class Round::Solve {
   // Books those that still fit. The others go to the tasks of this series that have been placed.
   bool keeps_its_repairs(HitChain& hit) {
     ledger::Repair::Loser loser{hit.chain->id()};
+    const bool has_rivals = std::ranges::count(desperate_, Result::placed, &Task::result) > 0;
     for (const GrantId repair : hit.repairs) {
+      if (!has_rivals) {
+        trial_.book_unchecked(hit.grant(repair));
+        continue;
+      }
       const std::size_t before = trial_.mark();
       if (trial_.book(hit.grant(repair))) continue;
       trial_.undo_to(before);
@@ -270,11 +238,12 @@ class Round::Solve {
   std::vector<Task*> order_;
   std::size_t next_ = 0;          // in that order
   std::vector<Task*> desperate_;  // those of the present series that have a last resort
-  std::vector<bool> upset_;       // by group: one of its drafts has not been kept
   std::optional<ledger::Turn> first_loser_;
-  std::size_t refusals_ = 0;
-  bool has_stopped_ = false;  // the rest are left to the next round
+  std::size_t refusals_ = 0;       // in free room
+  std::size_t last_refusals_ = 0;  // with a last resort
+  bool has_stopped_ = false;       // the rest are left to the next round
   bool has_placed_ = false;
+  std::size_t last_resorts_ = 0;
   std::span<const UntriedChain> untried_ = round_.options_.untried;  // those for which no room has been kept yet
   bool keeps_room_ = false;
 };

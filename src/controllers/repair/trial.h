@@ -1,9 +1,10 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "base/containment.h"
-#include "planner/planner.h"
+#include "job_pool/job.h"
 
 namespace hollowmere::repair {
 
@@ -24,27 +25,31 @@ class Trial {
     undos_.push_back({grant, true});
     return planner_.book(grant);
   }
+  void book_unchecked(const GrantPtr& grant) {
+    undos_.push_back({grant, true});
+    planner_.book_unchecked(grant);
+  }
   void release(const GrantPtr& grant) {
     undos_.push_back({grant, false});
     planner_.release(*grant);
   }
 
   [[nodiscard]] std::size_t mark() const { return undos_.size(); }
+  [[nodiscard]] std::span<const job_pool::Booking> since(std::size_t mark) const {
+    return std::span(undos_).subspan(mark);
+  }
+  // Ends the trial with its changes left in the planner, and gives them.
+  [[nodiscard]] std::vector<job_pool::Booking> keep() { return std::exchange(undos_, {}); }
   void undo_to(std::size_t mark) {
     for (; undos_.size() > mark; undos_.pop_back()) {
       const auto& [grant, booked] = undos_.back();
-      booked ? planner_.release(*grant) : void(planner_.book(grant));
+      booked ? planner_.release(*grant) : planner_.book_unchecked(grant);
     }
   }
 
  private:
-  struct Undo {
-    GrantPtr grant;
-    bool booked = false;
-  };
-
   planner::Planner& planner_;
-  std::vector<Undo> undos_;
+  std::vector<job_pool::Booking> undos_;
 };
 
 }  // namespace hollowmere::repair
