@@ -1,5 +1,7 @@
 # Repairs that grow with the cores
 
+These rounds have since given way to [one pass for a crowd](crowds.md).
+
 ## The problem
 
 Two halls of the site took 2.2 to 3.8 s to settle, and a server room up to 3.1 s. That breaks promise 6. One round was in flight at a time, and one thread did most of it.

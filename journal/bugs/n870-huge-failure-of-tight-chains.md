@@ -7,4 +7,4 @@ A real cluster that also lost its leader [took 4.1 to 4.2 s](../the-target-live.
 
 **Cause.** An eighth of the chains can only just reach another mill, and a search in vain for one of them uses all its effort.
 
-**Open.** [Large failures](../large-failures.md) has what was tried. It is an aim for speed, so it has a benchmark and no test.
+**Bounded.** [One pass for a crowd](../crowds.md) settles it in 1.8 s in the repairs alone, but revokes a fifth more than one pass by priority, and once four fifths more. [Large failures](../large-failures.md) has the earlier tries. It is an aim for speed, so it has a benchmark and no test.
