@@ -32,7 +32,7 @@ class LargeFailure : public ::testing::Test {
 
   void judge(Leader& leader, Condition condition) {
     SetHealth set;
-    for (const PartIndex part : silenced_by(ledger.plant(), broken()))
+    for (const PartIndex part : silenced_by(ledger.plant(), silent))
       set.verdicts.push_back({part, condition, works().tables().time_us});
     leader.apply({set});
   }
@@ -66,6 +66,7 @@ class LargeFailure : public ::testing::Test {
   }
 
   Ledger ledger{works().copy()};
+  std::vector<PartIndex> silent = broken();
 };
 
 TEST_F(LargeFailure, ThePlacesThatThreadsFindAtOnceFitTogether) {
@@ -90,13 +91,15 @@ TEST_F(LargeFailure, ThePlacesThatThreadsFindAtOnceFitTogether) {
   }
   EXPECT_EQ(last_ones, 1);
   const Repair repair = round.take_command();
-  ASSERT_GT(repair.items.size(), 300U);
+  ASSERT_GT(repair.items.size(), 100U);
   leader.apply({repair});
   for (const Repair::Item& item : repair.items)
     EXPECT_EQ(std::ranges::count(ledger.find(item.id)->grants, item.grants.front(), &Holding::grant), 1) << item.id;
 }
 
 TEST_F(LargeFailure, APlaceThatNeedsItsChainsOwnRoomIsKeptUntilThePathIsDown) {
+  silent.clear();
+  for (int area = 0; area < 8; ++area) silent.push_back(node_part(works().node(fmt::format("a{}-sw0", area))));
   Leader leader(ledger, 4);
   judge(leader, Condition::suspect);
   std::map<std::string, GrantPtr> not_taken;

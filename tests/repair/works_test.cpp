@@ -7,7 +7,7 @@ namespace hollowmere::repair {
 namespace {
 
 TEST(FullWorks, WhatIfForetellsTheRevocationsWhateverTheThreadsAndTheOrderOfReports) {
-  const Works works(2'000);
+  const Works works(2'400);
   for (const char* id : {"a0-edge3", "a1-sw0"}) {
     std::set<std::string> foretold;
     for (const Forecast::Loss& loss : what_if(works.tables(), {node_part(works.node(id))}, false).lost)

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "planner/grant_search.h"
+#include "planner/host_choice.h"
 #include "repair/round.h"
 
 namespace hollowmere::repair {
@@ -20,6 +22,7 @@ class Round::Pass {
 
   // Gives the number of tasks that this thread has taken.
   std::size_t run() {
+    release_old_rates(round_.exchangeable_);
     std::size_t taken = 0;
     for (Task* task = round_.begin_task(); task != nullptr; task = round_.begin_task()) {
       ++taken;
@@ -35,17 +38,32 @@ class Round::Pass {
   // A slow search could lose to quick ones for ever, so it is then left to the next round.
   static constexpr int kMostLosses = 4;
 
+  // Searches beside the lost grants' rates and queues are slow and often in vain, and most places that are found
+  // without those fit beside them all the same. That does not hold for slots. And a chain keeps a host that works only
+  // if its grant is booked.
+  void release_old_rates(std::span<const GrantPtr> lost) {
+    const Plant& plant = *tables_.plant;
+    if (!plant.has_segments()) return;
+    const planner::Marks& marks = workspace_.planner.search().marks();
+    const auto has_slots = [&](const Hop& hop) { return is_link_part(part_of(hop.resource)) && !hop.is_paced(); };
+    const auto is_lost = [&](const Stretch& stretch) { return is_closed(plant, marks, stretch); };
+    for (const GrantPtr& grant : lost) {
+      if (std::ranges::none_of(grant->hops, has_slots) && std::ranges::all_of(stretches_of(plant, *grant), is_lost))
+        trial_.release(grant);
+    }
+  }
+
   // Only the final solve can give a chain the room that a lower priority has taken. A chain that merely has its own
   // grant in the way would need that. So from the first "no" on, each is planned in exchange for its grant. The ledger
-  // takes those places that fit without the exchange, and the rest are kept until their paths are down.
+  // takes those places that fit without the exchange, and the rest are kept until the next verdict.
   void try_task(Task& task) {
     if (!round_.leave_out_if_cut_off(tables_, task)) {
-      const ledger::Need& need = task.need;
-      const bool may_exchange = need.is_waiting() && need.verdict == Condition::suspect && need.best != nullptr &&
-                                startup_of(*need.best->spec) == 0;
-      task.is_ahead = may_exchange && round_.is_ahead_;
+      const bool may_wait = task.may_exchange();
+      const bool is_down = task.need.verdict == Condition::down;
+      task.is_ahead =
+          may_wait && (is_down || round_.is_ahead_ || !workspace_.planner.is_booked(*task.need.best->grant));
       task.result = place(task);
-      if (task.result == Result::no_room && may_exchange && !std::exchange(task.is_ahead, true)) {
+      if (task.result == Result::no_room && may_wait && !std::exchange(task.is_ahead, true)) {
         round_.is_ahead_ = true;
         task.result = place(task);
       }

@@ -39,8 +39,9 @@ planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chai
   }
   options.is_out = need.kind == Need::path && need.version->has_frames;
   // Most graphs need all their ends, and the search gives up much sooner if it knows that.
-  const auto is_needed = [&](NodeIndex end) { return remnant_of(need.spec(), std::span(&end, 1)).sinks.empty(); };
-  if (options.is_out && std::ranges::all_of(options.may_lack, is_needed)) options.may_lack.clear();
+  if (options.is_out && sinks_of(need.spec()).size() == 1 &&
+      std::ranges::none_of(need.spec().stages, &Stage::min_inputs))
+    options.may_lack.clear();
   if (options.is_out && need.version->displacement && need.spec().attached)
     options.was_on = need.version->displacement->path;
   // One path for each displaced chain comes before a second for any.
@@ -292,8 +293,9 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
       options_(std::move(options)),
       time_us_(tables.time_us),
       command_{.plant_version = tables.plant_version, .basis = options_.is_crowd ? ledger::kAnyBasis : tables.reliefs} {
-  if (options_.kind != Kind::give_up) return;
   for (Task& task : tasks_) {
+    if (task.may_exchange()) exchangeable_.push_back(task.need.best->grant);
+    if (options_.kind != Kind::give_up) continue;
     task.result = Result::no_room;
     write_item(tables, task);
   }
@@ -371,7 +373,8 @@ void Round::give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, 
   for (const Holding& holding : task.need.version->grants) {
     const bool goes_when_down = means == Means::as_if_down && &holding == task.need.best;
     if (!goes_when_down && !gives_up(tables, task.need, holding, means == Means::last_resort)) continue;
-    trial.release(holding.grant);
+    // A pass may have released it in advance.
+    if (!goes_when_down || trial.planner().is_booked(*holding.grant)) trial.release(holding.grant);
     task.replaces.push_back(holding.id);
   }
 }
@@ -467,10 +470,6 @@ bool Round::sift(job_pool::Workspace& workspace, std::span<const PartIndex> open
   for (Task* task = begin_task(); task != nullptr; task = begin_task()) {
     ++taken;
     if (workspace.progress.abandoned || leave_out_if_cut_off(*workspace.view, *task)) continue;
-    if (task->lacks_free_room && opened.empty() && !has_last_resort(*workspace.view, *task)) {
-      task->result = Result::no_room;
-      continue;
-    }
     const std::span<const HitChain> behind = hit_behind(*task);
     marks.resize(std::min(marks.size(), behind.size() + 1));
     for (without_repairs.undo_to(marks.back()); marks.size() <= behind.size();) {

@@ -42,12 +42,16 @@ struct Task {
   std::vector<ledger::Repair::Loser> preempts;
   bool awaits_drains = false;    // it is `in_doubt` for grants that are about to be freed
   bool lacks_free_room = false;  // a pass has shown that, so the solve goes straight to its last resort
-  bool is_ahead = false;         // its grants may fit only once its path is down
+  bool is_ahead = false;         // its grants may fit only after a later verdict
   bool promotes = false;         // failing the grants, its fallback becomes its grant
   RefusalPtr why;                // it has no place, if that is known
 
   [[nodiscard]] bool only_explains() const { return need.version->over() && need.kind != ledger::Need::readmission; }
   [[nodiscard]] ledger::Turn turn() const { return ledger::turn_of(*chain); }
+  // Before its final verdict, it gives up its grant for another once its path is down.
+  [[nodiscard]] bool may_exchange() const {
+    return need.is_waiting() && !need.is_final() && need.best != nullptr && startup_of(*need.best->spec) == 0;
+  }
 };
 
 // A chain whose flagged repairs give way if one that comes before it would otherwise be revoked.
@@ -167,6 +171,7 @@ class Round {
   std::atomic<std::size_t> ended_ = 0;
   std::atomic<bool> is_winding_up_ = false;
   std::atomic<bool> is_ahead_ = false;     // a pass now plans as if the suspect paths were down
+  job_pool::Grants exchangeable_;          // of the tasks
   std::mutex booking_;                     // guards the next
   std::vector<job_pool::Booking> booked_;  // what the tasks of a pass have booked and released so far
   std::once_flag surveyed_;
