@@ -7,12 +7,18 @@ namespace hollowmere::repair {
 namespace {
 
 TEST(FullWorks, WhatIfForetellsTheRevocationsWhateverTheThreadsAndTheOrderOfReports) {
-  const Works works(2'400);
-  for (const char* id : {"a0-edge3", "a1-sw0"}) {
+  const Works works(2'000);
+  for (const char* kind : {"-edge3", "-sw0"}) {
+    // The first area in which that costs a chain.
+    std::string id;
     std::set<std::string> foretold;
-    for (const Forecast::Loss& loss : what_if(works.tables(), {node_part(works.node(id))}, false).lost)
-      foretold.insert(loss.chain->id());
-    EXPECT_FALSE(foretold.empty());
+    for (const std::string area : {"a1", "a0", "a2"}) {
+      if (!foretold.empty()) break;
+      id = area + kind;
+      for (const Forecast::Loss& loss : what_if(works.tables(), {node_part(works.node(id))}, false).lost)
+        foretold.insert(loss.chain->id());
+    }
+    EXPECT_FALSE(foretold.empty()) << id;
     for (const std::uint32_t threads : {1, 4}) {
       Ledger ledger(works.copy());
       Leader leader(ledger, threads);

@@ -558,6 +558,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     // It ends the need one way or the other.
     const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
                              (was_held && task.need.has_last_resort());
+    const bool goes_to_the_solve = refused && round.is_pass() && task.need.is_last_chance();
     const bool has_moved = task.result == Result::placed && chain != task.chain && !is_draft;
     if (has_moved && task.need.kind == Need::escape)
       escapes_paid_at_ = std::max(escapes_paid_at_, now) + kForEachEscape;
@@ -567,13 +568,13 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
     } else if (!task.only_explains() && !is_decisive && (refused || was_held || is_draft)) {
       park(task, started);
-    } else if (was_held || (refused && was_in_vain && !round.is_pass())) {
+    } else if (was_held || (refused && was_in_vain && !goes_to_the_solve)) {
       rest(id, now + kRestInVain);
     } else {
       // It was not tried, or it lost a race.
       entry.stage = Entry::Stage::due;
       entry.refused |= refused;
-      entry.lacks_free_room |= refused && round.is_pass();
+      entry.lacks_free_room |= goes_to_the_solve;
       due_.insert(entry.urgency);
     }
     gives_up_at_ = std::min(gives_up_at_, end_of(entry));
