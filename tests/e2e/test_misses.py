@@ -22,14 +22,15 @@ import hollowmere
 for turn in hollowmere.source("cam-1", "c"):
     turn.send(b"x", taken_us=turn.release_us - 500_000)
 """
-# It answers 20 ms too late once for each file `slow` that it finds, and prints that frame's instance.
+# It answers too late once for each of these files that it finds, and prints that frame's instance.
 STAGE = """
 import hollowmere, os, time
 for turn in hollowmere.stage("edge-1", "surface"):
-    if os.path.exists("slow"):
-        os.remove("slow")
-        print(turn.instance, flush=True)
-        time.sleep((turn.finish_by_us - hollowmere.now_us()) / 1e6 + 0.02)
+    for name, late_s in (("slow", 0.1), ("tardy", 0.01)):
+        if os.path.exists(name):
+            os.remove(name)
+            print(turn.instance, flush=True)
+            time.sleep(max(0, turn.finish_by_us - hollowmere.now_us()) / 1e6 + late_s)
     turn.send(b"ok")
 """
 PYTHON_SINK = """
@@ -162,6 +163,29 @@ class Misses(Line):
         self.assertRegex(self.row(f"python {instance}"),
                          r"\|1\|python\|overran\|edge-1\|[\d.]+ ms\|[\d.]+ ms\|surface")
         self.assertEqual(browser.errors(), [])
+
+    def test_a_late_answer_that_still_meets_the_deadline_is_counted_as_saved(self):
+        def saved():
+            self.write("tardy", "")
+            explained = self.cluster.get("/v1/chains/c/explain")
+            return any(one.get("node") == "edge-1" for one in explained.get("saved_late", [])) and explained
+        self.start_line(controllers=1)
+        explained = wait_for(saved, "a frame that is saved")
+        self.assertNotIn("unmeasured", explained["grants"][0])
+        self.assertRegex(self.cluster.cli("explain", "c").stdout, r"Saved late: .* behind the booking on edge-1")
+        self.assertRegex(self.cluster.request("GET", "/metrics").body.decode(),
+                         r'\nhollowmere_chain_saved_late_total{chain="c"} [1-9]')
+
+    def test_real_frames_are_proven_of_no_plant_that_declares_no_jitter(self):
+        bare = plant(False)
+        for part in bare["nodes"] + bare["links"]:
+            part.pop("jitter", None)
+        self.cluster = self.start(bare, controllers=1, agents=1)
+        self.cluster.put({"id": "c", "attached": True, "source": "cam-1", "sink": "python", "bytes": 10,
+                          "deadline_us": 400_000, "stages": []})
+        shown = self.cluster.cli("explain", "c").stdout
+        self.assertIn("Unmeasured: no jitter is declared", shown)
+        self.assertNotIn("Proven", shown)
 
     def test_a_chain_that_has_never_had_a_result_shows_where_its_frames_end(self):
         self.cluster = self.start(plant(False), controllers=1, agents=3)
