@@ -30,7 +30,7 @@ The first four were measured together. Then came the rest.
 | Central, one tree and one class | 8.2; 91; 29 | 5.1; 67; 7.5 | 2.4; 37; 4.3 |
 | `conveyors` | 1.5; 16; 6.6 | 1.2; 26; 2.2 | 0.7; 7 |
 
-The whole campus with default settings now takes 7 s. It gave no answer in 200 s, but [booked processor time](processor-time.md) has also replaced the limit that refused so many of its chains.
+The whole campus with default settings now takes 7 s. It gave no answer in 200 s, but booked processor time has also replaced the limit that refused so many of its chains.
 
 **Still slow:** a loop with a standby that lacks headroom uses up the budget, and then another for its explanation. That is 30 to 60 ms, and it sets the p99 of plants with one class.
 
@@ -83,7 +83,7 @@ A camera's stage mostly runs on its host, and hosts were chosen by their links a
 What counts is that an empty host is no bargain. Central with slow chains first moves between 1,260 and 1,370 with any small change, since its spines' shared memory is just full.
 
 Once processor time was booked, the hosts of PLCs ran out first. A price on it took `halls` from 1,403 to 1,439, and preferring one host for both ends to 1,454.
-But if loops come first they use that time up, and every other chain to those PLCs is refused: one seed of `halls` held 891. `assign` now gives such a sink a third host that cannot run the loops, and that seed holds 1,448.
+But if loops come first they use that time up, and every other chain to those PLCs is refused: one seed of `halls` held 891. `assign` now gives such a sink one host of three that cannot run the loops, and that seed held 1,448.
 Central states its hosts, and still has this cliff (N2420). Keeping a part of each host back would refuse loops of the highest priority where they fit, so we did not.
 
 ## Protection off the host

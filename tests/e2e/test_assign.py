@@ -66,9 +66,9 @@ class Assign(harness.TestCase):
         for name in ("gpu3", "cpu2"):
             node(layout, name)["zone"] = "b"
         loop = chain("sensor", 100, "cpu") | {"period_us": 1_000, "deadline_us": 4_000}
-        for spec, last in ((loop, "gpu"), (loop | {"period_us": 20_000}, "cpu")):
+        for spec, second in ((loop, "gpu"), (loop | {"period_us": 20_000}, "cpu")):
             plant = self.assign(layout, "--hosts", 3, chains=[spec | {"id": f"loop{n}"} for n in range(4)])
-            self.assertEqual([host[:3] for host in node(plant, "plc")["host"]], ["cpu", "cpu", last])
+            self.assertEqual([host[:3] for host in node(plant, "plc")["host"]], ["cpu", second, "cpu"])
 
     def test_the_cameras_of_one_cell_get_hosts_in_one_rack_so_that_their_bursts_do_not_meet(self):
         switch = {"kind": "switch", "passive": True, "buffer_bytes": 1_000_000, "port_buffer_bytes": 30_000}

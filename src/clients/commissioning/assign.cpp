@@ -266,7 +266,8 @@ class Placement {
   }
 
   // A sink gets the hosts that can run its tightest loop, but serves other chains too. If those hosts ran out of
-  // processor time, all would be refused. So where they are busy, its last host is one that the loops leave alone.
+  // processor time, all would be refused. So where they are busy, it gets one that the loops leave alone. The last
+  // stays, since it outlasts the zone of the first.
   [[nodiscard]] std::vector<Offer> with_relief(const Demand& demand, std::vector<Offer> best,
                                                std::span<const Offer> all) const {
     const auto is_unfit = [](const Offer& one) { return one.cost > kUnfitHostCost / 2; };
@@ -277,10 +278,9 @@ class Placement {
       return best;
     std::optional<Offer> relief;
     for (const Offer& one : all) {
-      const bool is_in_zone = plant_.zone_of(one.server) == plant_.zone_of(best.back().server);
-      if (is_unfit(one) && is_in_zone && (!relief || one.cost < relief->cost)) relief = one;
+      if (is_unfit(one) && (!relief || one.cost < relief->cost)) relief = one;
     }
-    if (relief) best.back().server = relief->server;
+    if (relief) best[best.size() - 2].server = relief->server;
     return best;
   }
 
