@@ -100,7 +100,6 @@ The new timing also showed an old fault, [N2265](bugs/n2265-late-switch-after-a-
 
 ## What is left
 
-- The judge on a thread of its own, with work that follows what has changed. At rest it is a small part of `controller`: a quarter of that thread goes to the kernel, and a third to looking up each beat's session and nodes. So the hearing should move with it.
-- The sockets. A beat and its answer cost about 35 us here, over half of it in the kernel, where 10 had been estimated. Smaller messages did not change that. Fewer of them would, such as an answer to every third beat, but a host's lease on its devices rests on those answers.
+- [The judge and the sockets](the-judge-rests.md), and [the first stalls](a-stall-warns-of-others.md), have entries of their own.
 - `Heard` still shares its connection with proposals and pings, and grows with the number of agents.
 - A change of the plant, a restart and the handshakes cost what they did. Nothing was run on separate machines.

@@ -1,0 +1,36 @@
+# One host's stall warns of the others'
+
+## The problem
+
+Forty calm agents with 225 chains begin to lose a tenth of their time, in stalls of 20 to 80 ms. That displaced chains 210 to 447 times, all before each host had said that it was [behind](hosts-that-are-behind.md). The aim was under 5%, which is 11.
+A host's first long stall looks just like its death, and a real failure on a quiet host must be found as quickly as before.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| Ask the host's kernel whether it still answers | It does for a stopped process, and so passes the script. It does not when a hypervisor stalls the whole machine, which is what the real campus had. |
+| A host counts as calm only after some seconds | That passes because the script starts early. It slows each failure after a start, and does nothing for noise that begins later. |
+| Call a chain `displaced` later | It only renames the work. |
+| **Any calm host that stalls for 15 ms says so at once, and all get more time for 5 s** | A short stall mostly ends before the first long one is reported. A host that is behind says nothing, so one bad machine does not slow the plant for good. |
+
+## What each step gains
+
+Displacements in the first 4 s, on four cores, one run for each seed:
+
+| | Seeds 1, 2, 3 and so on |
+|---|---|
+| Before | 447, 210, 259 |
+| The warning raises the leader's learned wait, to at most 110 ms | 0, 87, 9, 23, 95, 169, 20, 331 |
+| In its place: the witness must itself say that the silence is 100 ms old | 0, 6, 0, 0, 0, 45, 0, 0, 0, 15 |
+| And a host that has just stalled counts as behind for 270 ms | 0, 44, 0, 0, 0, 40, 0, 0, 0, 0, 0, 0 |
+
+The first try failed because that wait runs on the leader's clock. A witness reported a silence and then stalled itself, so it could not take the report back. And once one suspicion is old enough, all others pass with it.
+What was left after the second was a stall at one end of a link followed by one at the other.
+
+## What is left
+
+In 2 of 12 runs an alarm passed at 44 ms, within the first 0.12 s, with no warning in force yet. No rule can tell that from a death, so N2305 stays open for the very first stall.
+
+**The cost.** For 5 s after a surprise anywhere, a real failure is suspect after 100 ms instead of 44 or 58. A large plant whose calm hosts surprise more often than that always waits so long. Each silence that lasts 100 ms also costs one more heartbeat to all controllers.
+None of this has run on separate machines.
