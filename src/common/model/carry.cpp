@@ -82,18 +82,19 @@ AgentWork in_shared_memory(const AgentWork& work) {
           .large_bytes_copied = work.large_bytes_copied + work.large_bytes_in};
 }
 
-// Without its payloads, a grant's message is known to fit the least budget that it has on any link.
+// Without its payloads, a grant's message is known to fit the least budget that it has on any link. Of one
+// that passes none, nothing is known.
 std::int64_t bytes_of(const Grant& grant, const Walk& hops, Message message) {
   const auto payload = std::ranges::find(grant.payloads, message, &Payload::message);
   if (payload != grant.payloads.end()) return payload->bytes;
-  std::int64_t least = INT32_MAX;
+  std::optional<std::int64_t> least;
   for (const WalkedHop& hop : hops) {
     if (hop.is_job() || hop.message != message) continue;
     std::int64_t budget = 0;
     for (const Run& run : hop.runs()) budget += std::min<std::int64_t>(std::int64_t{run.count} * run.amount, INT32_MAX);
-    least = std::min(least, budget);
+    least = std::min(least.value_or(INT32_MAX), budget);
   }
-  return least;
+  return least.value_or(0);
 }
 
 // The nodes whose agents have a link's message before and after it, or before and after its segment.
