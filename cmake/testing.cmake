@@ -38,6 +38,8 @@ function(add_python_tests)
     set_tests_properties(${folder}.${module} PROPERTIES PROCESSORS ${cores} LABELS real_time
                          ENVIRONMENT "HOLLOWMERE=$<TARGET_FILE:hollowmere>;HOLLOWMERE_SANITIZE=${SANITIZE}")
     set_property(TEST ${folder}.${module} APPEND PROPERTY ENVIRONMENT HOLLOWMERE_STOP_AT_FAILED_CHECK=1)
+    # What a test admits must not depend on how fast its machine is. test_measure_host.py takes this away again.
+    set_property(TEST ${folder}.${module} APPEND PROPERTY ENVIRONMENT HOLLOWMERE_OVERBOOK=100)
     if(NOT ${folder}.${module} IN_LIST short_end_to_end)
       set_property(TEST ${folder}.${module} APPEND PROPERTY LABELS long)
       if(SANITIZE)  # planning a passive plant takes minutes under TSan

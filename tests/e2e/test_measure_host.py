@@ -1,6 +1,7 @@
 import json
 import os
 import subprocess
+from unittest import mock
 
 import harness
 
@@ -29,3 +30,15 @@ class MeasureHost(harness.TestCase):
         self.assertGreater(min(machine[name] for name in ("turn_ns", "message_ns", "parcel_out_ns")), 50)
         self.assertEqual(costs["carry_mbps"], min(costs["in_mbps"], costs["out_mbps"]))
         self.assertLess(costs["in_mbps"], 8e6 / machine["byte_in_ps"])
+
+    def test_the_ledger_has_each_agents_own_timing(self):
+        self.enterContext(mock.patch.dict(os.environ))
+        os.environ.pop("HOLLOWMERE_OVERBOOK", None)
+        cluster = self.start(controllers=1, agents=2)
+        agents = cluster.get("/v1/ledger")["agents"]
+        self.assertCountEqual([sorted(agent["nodes"]) for agent in agents],
+                              [sorted(agent["serves"]) for agent in cluster.get("/v1/cluster")["agents"]])
+        self.assertEqual(len(agents), 2)
+        for agent in agents:
+            self.assertGreater(agent["machine"]["turn_ns"], 500)
+            self.assertEqual(agent["machine"]["packet_ns"], 0, "loopback has no card")

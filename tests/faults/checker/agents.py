@@ -18,7 +18,7 @@ class _Frames:
     def __init__(self, plant, cabling, spec, instances):
         self.plant, self.cabling, self.spec = plant, cabling, spec
         self.period_us = spec.get("period_us", plant["cycle_us"])
-        # A frame rate has several instances in a period. Their runs follow one another, so together they cost one's speed.
+        # A frame rate has several instances in a period. Their runs follow one another, and cost one's speed.
         self.instances = instances
 
     def turn(self, machine, copied=0):
@@ -126,7 +126,8 @@ class Agents:
                 total["carrier"] += cost_ns / 2 if kind == "large" else 0
         for node, work in by_process.items():
             cores = self._machine(node)["cores"]
-            threads = {"carrier": 1, "control": 1, "wire": min(int(cores) - 1, 8), "copiers": min(max(cores // 2, 1), 4)}
+            threads = {"carrier": 1, "control": 1, "wire": min(int(cores) - 1, 8),
+                       "copiers": min(max(cores // 2, 1), 4)}
             limits = {kind: SHARE_OF_A_THREAD * max(count, 1) for kind, count in threads.items()}
             work["carrier"] += 2 * min(work["parcels out"], WRITES_A_SECOND * self._machine(node)["parcel_out_ns"])
             work["all"] = sum(work[kind] for kind in (*threads, "copiers", "card"))
