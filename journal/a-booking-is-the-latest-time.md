@@ -61,10 +61,6 @@ In the seeded simulation, `BookedTimes` holds each call against the ledger. It l
 `MarkedFrames` holds early packets against their pacers, as it did booked ones. `EarlyFrames.NoCallOrResult*` also checks each result's time, on 40 random timetables.
 Without clause 1, four unit tests fail, and so do 2 of 20 seeds. The charge, the hold, the new grant's wait and the judging of links each have a test that fails without them.
 
-## What remains
+## What followed
 
-1. **Late frames.** One that misses its slots is still dropped, so N1210, K32 and K47 stay. `Forwarder::enter` would offer it to `EarlyStarts` without a claim, and sinks would have to wait until the deadline. Such frames must be counted and shown.
-2. **`deliver_at_us`.** Until then a sink program that needs a fixed time has to wait for it.
-3. **Protected chains, standbys and states' returns** keep their booked times.
-4. **One rule for slow frames.** `SlowFrames` and `Conduct` both withhold them, and the first could go once all chains go early.
-5. **One measured profile for each machine,** and spare time before the lane.
+[Late frames](late-frames.md), `deliver_at_us` and one rule for slow frames. That entry says what remains.

@@ -8,7 +8,7 @@
 |---|---|---|
 | Frames that have killed the process | Those frames | `carrier/quarantine.h` |
 | Frames that are overdue in two processes | Those frames | `carrier/calls.cpp`, [N2141](bugs/n2141-hanging-frames-take-every-process.md) |
-| Frames that keep overrunning | Those frames | `carrier/slow_frames.h`, [N1638](bugs/n1638-slow-frames-hold-up-the-others.md) |
+| Frames that keep overrunning | Those frames | `turns/conduct.h`, [N1638](bugs/n1638-slow-frames-hold-up-the-others.md) |
 | Too few processes | The lower priority | `carrier/process_shortage.h`, [N1615](bugs/n1615-dead-process-starves-top-priority.md) |
 | A suspect, in a repair | Whichever is placed later | `planner/suspects.h`, [N1614](bugs/n1614-suspect-follows-the-others.md) |
 

@@ -1,13 +1,14 @@
-# N1210 and K32, open: a slow call or a stall costs frames whose deadlines have time left
+# N1210, K32 and K47: a slow call or a stall costs frames whose deadlines have time left
 
 If one call in 50 takes 6 ms too long, four chains miss about 6% of their frames, with 17 ms of slack on a lane that is 70% idle. The call breaks its declaration, so no promise is broken. An agent that stalls past its declared jitter loses frames in the same way (K32).
 
 **Cause.** A turn and its result have only their booked times.
 
-**Tests.** `bench/gpu/run.py slow-calls` [shows it](../a-real-gpu.md#the-slow-call). `OpenFrames.ASlowCallOnAnIdleLane*` and `OpenOutages.ABusyHost*` are expected to fail.
-The first has one chain, so it shows the loss of the slow call's own frame, and not that of the lane's next ones.
+**Fix.** [Late frames go on](../late-frames.md) in room that no other frame can claim, and a late answer is taken while it is of use. A turn that starts too late for its own booking waits for free room, and so no longer overlaps the next (K47).
 
-## What was tried
+**Tests.** `OpenFrames.ASlowCallOnAnIdleLane*`, `OpenFrames.ATurnThatStartsLate*` and `OpenOutages.ABusyHost*`. The last had a deadline of 5 ms for a stall of 3.3 and a job of 1.8, and now has 7.
+
+## An earlier try
 
 An agent that woke too late for a frame's slots looked for the first time on that lane or link which no other grant, fallback or late frame could want. It moved the frame there, by at most half a period, since a sink waits no longer.
 The frame's age told the next agent that it had been put off, so that one did the same, and no format changed. That took about 230 lines.

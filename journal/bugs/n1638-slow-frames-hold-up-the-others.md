@@ -29,3 +29,5 @@ The record had kept its count of overruns and its hold too, so that fix was undo
 
 **What is left.** Slow frames with four or more quick ones between them are not withheld. They look like a model's own pauses, and a hold would then cost sound frames and help nobody.
 `SoAreThoseWithFiveQuickOnesBetween` is marked as expected to fail.
+
+**Since then** [one rule](../late-frames.md) has replaced this one, in `turns/conduct.h`. It also withholds slow frames that have up to seven quick ones between them.

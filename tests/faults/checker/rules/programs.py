@@ -223,7 +223,8 @@ def results_are_no_later_than_booked(history):
     proof, by_version = Proof(history.plant), _specs(history)
     for _, result, story, stall_s in _healthy_steps(history, "result", "sink"):
         spec = by_version.get((result["chain"], (result["content"] or [None])[0]))
-        if not spec or "rate_hz" in spec or "trigger" in spec or history.faults.during(result["at"] - 1, result["at"], FAINT):
+        if (not spec or "rate_hz" in spec or "trigger" in spec
+                or history.faults.during(result["at"] - 1, result["at"], FAINT)):
             continue
         history.cases["results held against their bookings"] += 1
         age_us = result["age_us"] - WAKING_US
