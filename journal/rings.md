@@ -3,9 +3,9 @@
 **The problem.** In release 0.6.0 a control loop's frame took about 60 µs of the agent's one deciding thread. A server carried 40 loops, and at 80 that thread was full.
 Each of a frame's three turns was two messages on a socket and up to two wake-ups. A bare test passed a turn through shared memory in 0.7 µs.
 
-**The aim was 1,000 loops, and we are far from it.** Those bring 162,500 frames a second, which leaves a thread 5 µs for each. A frame now takes 40 to 55 µs, and about 100 loops fit.
+**The aim was 1,000 loops, and we are far from it.** Those bring 162,500 frames a second, which leaves a thread 5 µs for each. A frame now takes 40 to 56 µs, and 80 to 100 loops fit.
 
-**The wrong guess** was that the hand-over was most of the cost. Taking most of it away saved a fifth. The rest is the carrier's own logic, and that has no hot spot.
+**The wrong guess** was that the hand-over was most of the cost. Taking most of it away saved a sixth at best. The rest is the carrier's own logic, and that has no hot spot.
 
 ## The design
 
@@ -48,6 +48,8 @@ An idle machine of that kind ran the last row and the build before the rings alt
 | 100 | 3.2; 0.1; 1.4 | 100; 48.3; 100 | 0.84; 0.94; 0.82 |
 | 200 | 0; 0; 0 | 0.8; 0.8; 21.3 | Full |
 | 1,000 offered, with default settings | | 100; 100; 100 of the 71; 91; 179 that were admitted, which have 100 Hz | 0.48; 0.32; 0.71 |
+
+The final build took 56 µs for a frame on the busy machine, in [two longer runs](../docs/figures.md#control-loops-on-one-server) that did not fill the thread. That is hardly less than the 60 of release 0.6.0, which did not yet look for free room.
 
 Ten lanes in place of two changed nothing, so the lanes' round trips are not the limit.
 
