@@ -26,7 +26,7 @@ With 3,932 agents at rest and one controller down it took 0.15 cores, and the th
 | Now, with 22,500 chains | 0.05 | 0.05 | 1.34 |
 
 `judge` took at most 0.01. Beats are about 0.01 of `controller`. Most of the rest gathers the sinks' counts, and those rounds come more often when there are no chains.
-With 7,860 agents and their controllers on eight cores everything starved, and a leader gave up its term as stuck. Which thread it waited for was not traced.
+15,000 agents were not run. With 7,860 agents and their controllers on eight cores everything starved, and a leader gave up its term as stuck. Which thread it waited for was not traced.
 
 With three quarters of the agents of a plant with 3,000 chains cut off, the leader's `controller` thread takes 0.013 cores, as at rest. It took 0.039.
 
