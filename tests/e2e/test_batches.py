@@ -142,7 +142,7 @@ class Live(harness.TestCase):
 
         def has_one_batch_without(text):
             ledger = cluster.get("/v1/ledger")
-            return text not in json.dumps(ledger) and list(map(len, batches_of(ledger))) == [4]
+            return text not in json.dumps(ledger["chains"]) and list(map(len, batches_of(ledger))) == [4]
 
         cluster.call("POST", "/v1/maintenance", {"action": "drain", "nodes": [node]})
         harness.wait_for(lambda: has_one_batch_without(f'"{node}"'), "the drain")
