@@ -5,6 +5,8 @@ from urllib.parse import parse_qs, unquote, urlsplit
 
 from checker.statuses import unix
 
+ABORTS = ("no_result", "path_failed", "undone", "cancelled", "superseded")
+
 
 def is_decision(code):
     return code in (200, 202, 400, 404, 409, 412)
@@ -18,10 +20,12 @@ class Change:
     spec: Optional[dict]  # None for a retire
     accepted: list = field(default_factory=list)  # the statuses that came as answers
     refused: list = field(default_factory=list)  # the errors that came as answers
+    aborted: list = field(default_factory=list)  # except those of a put that waited: it was made, and then aborted
 
     def may_take_effect(self):
         operation = self.operation
-        return not operation.dry_run and not self.refused and bool(self.accepted or operation.was_in_doubt)
+        could = self.accepted or self.aborted or operation.was_in_doubt
+        return not operation.dry_run and not self.refused and bool(could)
 
     def __str__(self):
         return f"op {self.operation.number} ({'put' if self.spec else 'retire'} {self.id})"
@@ -61,6 +65,8 @@ class Operation:
             for change, result in zip(changes, results, strict=True):
                 if answer["code"] == 200 and "state" in result:
                     change.accepted.append(result)
+                elif self.method == "PUT" and "wait" in self.query and result.get("reason") in ABORTS:
+                    change.aborted.append(result)
                 elif answer["code"] != 200 or result.get("status") not in (429, 503):
                     change.refused.append(result)
                 else:

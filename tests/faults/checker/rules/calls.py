@@ -50,10 +50,15 @@ def answers_stand(history):
     for change in history.changes:
         if change.operation.dry_run:
             continue
-        decisions = {error["reason"] for error in change.refused} | {
+        decisions = {error["reason"] for error in change.refused + change.aborted} | {
             "wait" in change.operation.query or status["revision"] for status in change.accepted}
         if len(decisions) > 1:
             yield Violation("the first decision stands", f"{change} got different decisions for one key")
+        for error in change.aborted:
+            made = history.put_at.get(mark(change.spec), [])
+            if not any(status["id"] == change.id and status.get("failed_change", {}).get("reason") == error["reason"]
+                       for revision, status in history.events.items() if made and revision > made[0]):
+                yield Violation("admitted is saved", f"{change} was told of an abort that the ledger does not have")
         for status in change.accepted:
             if not history.is_told(status):
                 yield Violation("admitted is saved", f"{change} was answered with a revision {status['revision']} "

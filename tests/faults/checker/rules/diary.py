@@ -40,6 +40,8 @@ def each_request_is_told_once(history):
                 if not change.spec and (history.status_at(change.id, revision - 1) or {}).get("state") == "retired":
                     continue  # it only cut short the draining, or made an open changeover's retire final
                 kinds = ["timed"] if operation.at else ["added", "changed", "retired"]
+            elif change.aborted:
+                kinds = ["added", "changed"]
             elif change.refused and operation.method == "PUT" and operation.answer["code"] == 409:
                 kinds = ["refused"]
             else:
