@@ -2,7 +2,8 @@
 """What pacing costs a server that takes in many streams across a passive switch, and sends each of them on.
 
 Run it from a checkout's root, on a quiet machine. It gives the share of a core that the server's carrier and wire
-threads take. On loopback that includes the kernel's work of delivering what the server sends. The agents may be overbooked."""
+threads take. On loopback that includes the kernel's work of delivering what the server sends.
+The agents may be overbooked."""
 import argparse
 import collections
 import json

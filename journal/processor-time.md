@@ -40,7 +40,7 @@ At the loads that are admitted, the threads also sleep and wake, and a byte cost
 
 ## What it gains
 
-[The figures](../docs/figures.md#bytes-into-one-server) have the runs of 60 s. The hosted campus now refuses 153 of its 6,313 puts with default settings, and none of them for processor time.
+[The figures](../docs/figures.md#bytes-into-one-server) have the runs of 60 s. Forty Gbit/s of cameras that send packets had 100% for 6 s. The hosted campus now refuses 153 of its 6,313 puts with default settings, and none of them for processor time.
 
 It costs something where a few hosts have many loops. The central rooms hold 1,118 of 1,410 chains, and held 1,371 before a turn counted twice.
 

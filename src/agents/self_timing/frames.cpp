@@ -186,7 +186,7 @@ class Trial {
 
  private:
   // One thread serves them all. They are named by their numbers.
-  void start_programs(const fs::path& folder, std::vector<hm_role> roles, const char* node, int count) {
+  void start_programs(const fs::path& folder, const std::vector<hm_role>& roles, const char* node, int count) {
     programs_.emplace_back([=, this](const std::stop_token& stop) {
       std::deque<hm_program> members;
       hm_group group{};
