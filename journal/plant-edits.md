@@ -45,7 +45,18 @@ Hosted devices have no bearing on them, so adding one chooses nothing.
 
 ## Measured
 
-FIGURES
+`bench/scale/agents.py` with the step `grow`, on an idle machine: three controllers with TLS and 7 cores each, and light agents. One hosted device is added, while each controller is asked for one decision and one plan after another.
+A figure is the longest wait at any of the three, in ms. Semicolons separate changes. The hosted campus is without its two kinds of control loop.
+
+| | Decisions | Plans | Tables sent | The command, s |
+|---|---|---|---|---|
+| The hosted campus, 11,200 chains: before | 1,618; 1,455 | 3,144; 3,046 | 1,158; 1,040 | 5.0; 2.9 |
+| Now, in three runs. The aim is 20 | 12; 21; 10; 8; 10; 32 | 66; 310; 63; 42; 38; 39 | 2 | 0.9 to 1.5 |
+| Five times that plant, 48,647 chains. The aim is 100 | 153; 27; 24 | 268; 177; 208 | 2 | 5.1 to 6.8 |
+| The site with 15,000 agents and 75,000 chains, on agent switches | 94; 84 | 105; 112 | 1 | 1.6 |
+
+There was no election. The larger campus's load gave up at that number of chains. It and the campus's first two changes were in a run in which the machine waited for its host's cores.
+The site had 239 to 281 ms in release 0.6.0. What is left there is not traced. The judge's ways were the last 90 ms on the campus; the other steps were not measured apart.
 
 ## What is left
 

@@ -40,10 +40,20 @@ This host's OpenSSL settings put P-384 first, whose exchange takes 0.65 ms for e
 
 ## Measured
 
-FIGURES
+`bench/scale/agents.py` with the step `restart`, on an idle machine: three controllers with TLS and 7 cores each, and light agents on 11. Seconds from the kill. Semicolons separate runs.
+
+| | First decision | Every agent has a connection | Displaced | The last runs again |
+|---|---|---|---|---|
+| The passive campus, 15,000 chains, 1,000 agents: before | 3.97 | 1.04 | 4.96 | 5.09 |
+| Now | 1.30; 1.25; 1.31 | 1.32; 0.87; 1.12 | 2.28; 1.96; 2.23 | 2.40; 2.07; 2.38 |
+| The site, 75,000 chains, 15,000 agents: now, one run | 1.38 | 15.9 | 13.3 | 15.5 |
+
+**Both aims are missed.** The campus has no hosted devices here, since light agents have no programs and start no hosted repair. In its third run, some chain was revoked; why is not traced.
+On the site, the start of all agents together took 36 and 45 s until each had its table, against 14 to 18 s in release 0.6.0. A second run of its restart did not end in the time that it was given.
 
 ## What stands in the way
 
+- **A dead server is given up 0.9 s after the last agent has come back,** since until then it may only be standing in line. That is now the whole of the campus's time: about 1.1 s for the handshakes, then that wait, and 0.1 s for the repairs.
+  The handshakes run at niceness 10, which was right while loading took longest. It may be wrong now.
 - **The decider and the planners begin to load only when the controller has.** They could all start from the decoded tables at once.
-- **Servers that watch each other and die together** are not missed until 0.9 s after the last agent has come back, since nobody reports the ways between them. On a campus of 34 servers the cluster was up after 0.6 s, and five of one rack were given up after 2.2 s.
-- **15,000 first handshakes take 33 core-seconds** in the controllers, and no verdict is final before the last.
+- **15,000 first handshakes take 33 core-seconds** in the controllers, and no verdict is final before the last. The benchmark's agents need three times that for their side of all connections, on the same machine. So it cannot tell the product's limit from its own.
