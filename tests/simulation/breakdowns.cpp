@@ -404,8 +404,9 @@ void Breakdowns::note_silences(const Agents::Host& host) {
   const Micros since = now - micros(timers::kLease);
   for (const auto& [id, until] : host.silent_until) {
     if (until < now - kWatchEvery || (controller_harmed_at_ < since && !was_broken(host.node, since, now))) continue;
-    const NodeIndex device = *plant_->find_node(id);
-    if (std::ranges::any_of(plant_->nodes()[device].hosts, [&](NodeIndex one) { return was_mute(one, since, now); }))
+    const Plant& present = *record_.tables().plant;  // the device may have been added
+    const NodeIndex device = present.find_node(id).value();
+    if (std::ranges::any_of(present.nodes()[device].hosts, [&](NodeIndex one) { return was_mute(one, since, now); }))
       silences_of_hosts_.emplace_back(device, Span{now - kWatchEvery - kCatchUp, now + kCatchUp});
   }
 }
