@@ -55,6 +55,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [port-levels](port-levels.md): a port's delay follows its load.
 - [assign](assign.md): hosts, trees and classes, chosen so that bursts do not meet.
 - [plants-as-owned](plants-as-owned.md): generating the plant that users own, and protection that is empty.
+- [hosted-plans](hosted-plans.md): cheap refusals, the choice of a host, and why putting levels off did not help.
 - [ladders](ladders.md): why a hop gets a few chances, and how they are chosen.
 - [whole-frames](whole-frames.md): budgets that never cut an Ethernet frame.
 - [frame-rates](frame-rates.md): cameras at 30 and 60 frames a second, which fit no period.
@@ -116,6 +117,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [repairs](repairs.md): repairs that preempt: the second design, partly superseded by final-solve.
 - [passive-campus-live](passive-campus-live.md): why agents of many machines fell behind, and where a lost room's seconds went.
 - [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.
+- [crowds](crowds.md): one pass on all threads with a fixed end, and why a hosted room lost three chains in four.
+- [a-stall-warns-of-others](a-stall-warns-of-others.md): one host's stall makes the leader wait for all.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
 - [healing](healing.md): chains go back to their places when a part returns, and why the order matters more than the search.
 - [shared-reserve](shared-reserve.md): one reserve that all single failures share.
@@ -129,8 +132,12 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Frames and users' programs
 
 - [a-booking-is-the-latest-time](a-booking-is-the-latest-time.md): real frames go early, and every proof stands.
+- [late-frames](late-frames.md): late frames go on, one rule for slow jobs, and results at a fixed time.
+- [triggers](triggers.md): standing slots, tags and recipes for single parts.
 - [carrier-parts](carrier-parts.md): the carrier in parts with one job each.
 - [wire-threads](wire-threads.md): bytes leave the thread that decides.
+- [processor-time](processor-time.md): agents are booked by their own timing.
+- [rings](rings.md): rings and groups, and why one thread cannot carry a thousand loops.
 - [orders](orders.md): a source works its turns out from the present order, and confirms it.
 - [checklist-facts](checklist-facts.md): each agent reports on its own programs, and judges no spec.
 - [frames](frames.md): carrying 300,000 simulated frames a second through 524 processes.
@@ -168,6 +175,9 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 ## Speed and scale
 
 - [heartbeats-under-load](heartbeats-under-load.md): being slow brings the controllers no more work.
+- [the-judge-rests](the-judge-rests.md): the judge on its own thread, and what a heartbeat over TCP costs.
+- [plant-edits](plant-edits.md): a change of the plant is built ahead, and logged as an edit.
+- [restart](restart.md): where a restart's time goes, and why TLS sessions are not resumed.
 - [tree-by-process](tree-by-process.md): folders by process, indexes with types of their own, one capacity rule, and why `src/` did not shrink.
 - [many-agents](many-agents.md): thousands of agents: the line for handshakes, readiness, tables that resume, and heartbeats that did not get cheaper.
 - [controller-shell](controller-shell.md): the controller's threads and connections.
