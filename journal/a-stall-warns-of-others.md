@@ -34,3 +34,10 @@ In 2 of 12 runs an alarm passed at 44 ms, within the first 0.12 s, with no warni
 
 **The cost.** For 5 s after a surprise anywhere, a real failure is suspect after 100 ms instead of 44 or 58. A large plant whose calm hosts surprise more often than that always waits so long. Each silence that lasts 100 ms also costs one more heartbeat to all controllers.
 None of this has run on separate machines.
+
+## The rules in 0.7.0
+
+A host that is short of processor time can stall its agent for many times as long as it has so far. So an agent adds up how late its ticks are, and for how long the packets on all its links are held up together. It says in its heartbeats that its host
+is **behind** once it has lost 60 ms more than 1% of its time (`agent/lost_time.h`). One stall alone is never enough, and the host has caught up after at most 30 s without one.
+
+A host's first long stall looks just like its death, but hosts begin to stall together. So an agent that is not behind tells at once of a tick that is 15 to 250 ms late: a **surprise**. It then counts as behind for 270 ms.

@@ -148,3 +148,20 @@ must fit in 5 ms together. An eleventh heavy camera needs a batch of three, or 4
 With times that are 20% longer, the mix held 24 with a list of 8 and 15 with one of 16, and the later start did not change that. One batch of 16 light frames leaves no gap for
 a heavy batch of two, where two batches of 8 do. A single put cannot know that. So a changeover repeats its search with shorter lists, and now holds 24. Trying only one order for
 each length was not enough. One by one, a longer list can still admit fewer of that mix: 20 with a list of 16, and 33 with one of 12.
+
+## The rules in 0.7.0
+
+For a stage with a list, each node makes the router three kinds of offer: a seat in an **open** batch, which has free seats; a new batch of any size; or a job by
+itself. Each is scored with the time that it takes of the deadline.
+
+| Step | Does | In `src/controllers/planner` |
+|---|---|---|
+| Join | Costs the slots that the frame adds, and fixes the job's start. The fullest batch comes first. | `seat_finder`, `open_batches` |
+| Open | Costs the frame's part of the filled batch. A size that wastes lanes is dear even on an idle plant, unless links will run out first. | `seat_finder` |
+| Start | In a fixed phase, a new batch starts late enough for the frames of its other seats to cross the same links. | `placer` |
+| Gaps | A gap is worth the batches that are likely to fill it. The room that open batches need to fill up is taken only by a second pass. | `batch_lengths`, `grant_search` |
+
+`admission/merging` plans the chains of a thin batch again, and moves them if that frees lanes. `admission/groomer` runs it on the leader.
+
+The leader empties a thin batch if its frames all fit in other batches and that frees lanes. Nothing is merged within ten seconds after a chain was
+displaced. `schedule` merges after every 200 freed seats, and at its end.

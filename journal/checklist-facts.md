@@ -43,3 +43,26 @@ The agents of a plant with 100 edge nodes and simulated chains took 0.16 to 0.19
   failed too: when the line starts again, bad news overtakes the first result. An arrival with three misses is now not idle while another grant's last real frame was good.
 - **A sink was idle with its first word** if the camera's first turn came late, behind a slow spec. A broken first spec then said `running`. Only a run of words counts now.
 - **A drain beside a join never ended, and we blamed the old verdict.** It [was a lost copy](bugs/n490-copy-overtakes-its-frame.md).
+
+## The rules in 0.7.0
+
+An attached grant lists the programs and sinks that have yet to be tried on it. The agent of each entry's node reports what it has seen
+(`agent/checklist_facts.h`), and repeats that until its table shows it. Only the ledger draws conclusions.
+
+| Entry | Passed | Failed, if it has not passed |
+|---|---|---|
+| Source | It has sent a real frame in time. | Three times it has failed, sent too much or died in its turn. |
+| Stage | It has answered a real frame in time, with a result or a skip. | Three times it has failed, overrun, sent too much or died with the frame. |
+| Sink | Its program has taken a real result in time. | It has died with one, and has died or been absent for two more. |
+| Arrival | A real frame's result, or a stage's skip, has reached the sink's agent in time. | For a deadline and a second every real frame has missed, three at least, or no word has come at all. |
+
+A source that stays away after a death fails like a sink. A turn that the host began late, or that waited behind a slow one, counts for nothing.
+An entry is **idle** when it has had no real frame for a deadline and half a second, or three periods if that is longer. An arrival is idle when no grant of its version
+has brought a good one for so long. No time counts while a source has yet to confirm its order.
+
+### In the ledger
+
+Each grant of an attached chain has a checklist. It lists the programs that have not answered on their node for this version, unless the same have answered for the
+committed one, and the sinks behind them. A hosted device's node is its host. Once a committed version has given a result, its unchanged programs that have not answered are *excused*: they are named as untested, and nothing waits for them. A timed version's checklists are made anew whenever the committed version is replaced. An entry is *passed*, *failed*, or *idle* if no frame is coming for it.
+
+A migration's result does not count as arrived if its path has lost an input of a join that the old grant still brings. So a drain waits for a path that loses an input, but not for a camera that has gone.

@@ -50,3 +50,25 @@ whole machine was frozen would start an election before the leader had a chance 
 At first a follower named its leader whenever it heard it. Cut off in the other direction, it then kept its agents,
 whose reports went nowhere. The whole-cluster simulation showed it as part of a mass revocation. The leader's messages
 now say whether it hears the receiver.
+
+## The rules in 0.7.0
+
+| What | Value |
+|---|---|
+| Each member sends something to each other | every 20 ms |
+| A follower gives up a silent leader | after 180 ms, and 20 ms more for each follower ahead of it in line |
+| The same for a second after an agent reports a silence | after three times the leader's longest recent silence, 60 to 180 ms |
+| What a member adds to the first wait, and a leader to its wait for a majority, if the other's host ails too | twice its own longest recent stall, up to 600 ms |
+| A follower gives up a leader that has restarted or stepped down | at once |
+| A leader steps down | after 360 ms without a majority, or 5 s in one write. A follower that is so long in one does not count |
+| A member leaves the lead to a majority that is well | once stalls take 40% of its last second, or a sync takes 1 s |
+| A member's own stall counts against its peers | as 40 ms at most |
+| An election that fails is repeated | after 70 to 200 ms plus the last sync's time, doubling up to 16 times that |
+| A snapshot is taken | after 48 MiB of log or 100,000 entries, and after 1 MiB once changes have slowed down. So a restart seldom replays much |
+| Largest chunk of an entry or a snapshot | 256 KiB |
+| Sent to one follower and not yet confirmed | 4 MiB, or one larger entry |
+| Entries kept in memory behind a snapshot | 20,000 or 32 MiB; 256 MiB more while a follower catches up |
+
+Heartbeats never wait for a disk. A candidate first asks whether it would win (a pre-vote), so a member that was cut off deposes
+nobody when it returns. A snapshot is encoded straight into its file, and is read back only while a follower needs it.
+A leader that finds it damaged then steps down, so that another member can send its own.

@@ -16,3 +16,13 @@ which means that its paths work and no change of it moves on. Otherwise it is *e
 **Not contained:** endless loops, bad pointers and the `controller` thread.
 
 **Cost.** Each failure loads a planner or the decider anew.
+
+## The rules in 0.7.0
+
+| In | Then |
+|---|---|
+| A request's plan | The request gets `internal_error`. The planner is loaded anew, and its other jobs are planned again. |
+| A round of repairs | Its chains are tried one by one. One that fails alone rests, or is revoked with that reason if this was its last chance. |
+| A command in the decider | The decider is made anew from the committed ledger and the entries on their way. A client's command is refused and its key stays unused. |
+| A verdict, a repair or a timed step in the decider | It is decided again without the chain at fault (`ledger/faulty_chains.h`). That chain stays as it is, unless it has lost its path or its change moves on; then it is revoked. For 10 s its reports and repairs are dropped. If no few chains are to blame, the verdict is refused, or timed steps wait for 10 s. |
+| A call of the API, such as a what-if | It gets `internal_error`. |

@@ -53,3 +53,22 @@ undo that 0.4.0 promised, which an interrupting change would not. The "sequels" 
   converted differently from a log and from its backup, and two members could have differed. The time now comes from the tables. As a precaution the
   indexes are made anew as well.
 - My copy of the notes' struct held its rows directly, where the original had a pointer. That is another encoding.
+
+## The rules in 0.7.0
+
+Up to format 4 an entry is a command, and means what the rules of its own release made of it. Those rules are in `converter/`, which is linked into the one program.
+
+| Part | Does |
+|---|---|
+| `converter/frozen/` | Replays. It is the ledger of 0.4.0 without what replay does not need. It includes nothing of `src/`, and is never edited. |
+| `converter/import*.cpp` | Make today's tables from the frozen ledger's last state. They are the only code that must follow when a stored struct changes. |
+| `converter/old_ledger.h` | Is all that `src/` sees of both. |
+
+A controller that starts on an old directory goes through these steps, or for format 5 the first two. After a crash it repeats those that it had not finished.
+
+1. It copies its files to `before-upgrade-N/`, and then begins a log file of format 6. From then on the old release refuses the directory.
+2. The members agree on the old log as on any other, by a [cold start](../docs/internals/storage.md#quarantine). So no confirmed entry is lost, wherever each log ended.
+3. Each replays the committed old entries (`server/conversion.h`), and raises the result to feature version 3.
+4. It takes away every grant that has no proof or does not fit, which releases before 0.4.0 could admit. Where two chains hold the same room, the older grant
+   stays. A chain that needed such a grant is displaced, and the leader repairs it as usual.
+5. It imports the result, and saves that as a snapshot.

@@ -76,3 +76,29 @@ Two hosted rooms half a second apart, on the busy machine and seed 9101, settled
 - **A chain is still published at each of the three verdicts.** That is half of the decider's time in `halls-67`.
 - **A core switch cuts most of its devices off from all their hosts** ([N2348](assign.md#open-one-spine-can-cut-a-device-off-from-all-its-hosts)). With the new `assign`, more chains passed the switch that we failed. We did not fail its twin.
 - **A solve has one thread, and books every later repair again.** On a hosted room it seldom ends before the fixed time does.
+
+## The rules in 0.7.0
+
+### Rounds
+
+The controller's thread only keeps a queue, and hands the repair threads one **round** at a time. Chains that are cut off need no search.
+One thread **solves** the others in their order, into one ledger entry. Where many are likely to find no place, all threads first **sift** them: each is searched as if it were alone, since a "no" collides with nothing.
+The result does not depend on the number of threads.
+
+The links of a dead node are reported one by one, so the first round is proposed only when the reports are complete, or none has come for 10 ms.
+
+### Crowds
+
+More than 64 chains without a working grant are a **crowd**, for two seconds. A graph counts as several. [The journal](crowds.md) has the measurements behind these rules.
+
+| In a crowd | Because |
+|---|---|
+| All threads make one **pass** through the free room. Each takes the next chain, and puts its place on a common list that the others book before each search. A place that collides is searched again. Places are proposed every 4 ms. | No thread waits for a slow search. The order is rough only among the few that run at once, so two runs can differ. |
+| From the first "no" at `suspect` on, a chain is planned in exchange for its own grant. A place that needs that is kept until `down`. | Lower priorities would otherwise take its room meanwhile. |
+| While over 64 are out, a repair leaves [headroom](../docs/switches.md#the-rules) as a new chain does. | One tight place can close a trunk to hundreds. |
+| A search has half its effort from 400 chains in a round on, and a quarter from 800. | A "no" uses all of it. |
+| At the final verdict all have a pass first. A solve then takes at most about 80 ms before its losers have a pass too. | Only the solve can take repairs back, and it has one thread. |
+| Revocations stand though room has opened meanwhile, and are explained afterwards. | On a busy plant some room always opens. |
+| **1.5 s after its silence began, a chain that has found no place is revoked,** whatever is draining or left to try. One that has not been searched at all has 1.75 s, and its reason says that the time ran out. The entry waits 40 ms at most for the round under way. | That keeps the two seconds on a controller that is too slow for the failure. A late verdict or a new leader still has 270 ms, and after an absence of the controllers the time begins again. |
+
+`what-if` and `schedule` make the same passes on one thread, with all the effort and time that they need.

@@ -43,3 +43,23 @@ The carrier gets up to twenty more orders a second. A second agent is rejected a
 **What I got wrong.** I guessed that controllers which restart hear the neighbours before any spare, since they need agents to learn the time. A tester showed otherwise within minutes ([N2380](bugs/n2380-spare-at-a-restart.md)).
 I took the lease to be all that a spare needs. The simulation then showed the spare itself telling 1.1 s of old cycles as missed: it took its own start for the end of the process before it, though it had waited beside that one.
 I had not expected the lease to mend anything else, but it also ends the repeats after a jump of the clock that no neighbour shows (N1903).
+
+## The rules in 0.7.0
+
+An agent sends nothing before its first table of grants, and with no controller it runs the table that it has. Meanwhile it asks its neighbours
+what has become of each attached grant, and keeps to the instants of one on its path that knows a later ledger (`agent/hearsay.h`). After a stall of 750 ms or more
+it serves again only when it has the current table, or has tried for 400 ms. While it takes in a large table, it stops after each millisecond to pass frames and keep-alives.
+
+It serves its devices only under a **lease** of 750 ms (`agent/device_lease.h`). A controller's answer renews that. Without one the agent extends it at each tick, and a host of devices does so only while it hears a neighbour, if it has any.
+Once the lease has run out, a host waits for a controller, and any other agent for a controller or a neighbour.
+
+A grant that fails the agent's own check is left out, with a line in its log. Its probes stop there, so it never starts, and the rest of the table is served.
+
+### Two agents for one node
+
+The registered agent keeps its nodes for as long as a controller or a neighbour hears it (`health/last_heard.h`). Another one takes over when that has hung up on this controller and has not been heard since, or when nobody has heard it for 900 ms, by which time
+[its lease](../docs/internals/agents.md#tables-and-keys) has run out. One that listens on the same address waits for 300 ms.
+A controller that has started or stalled first gives the neighbours 500 ms to call. If the first goes on being heard for 500 ms instead, the other is rejected, and `status` names it for a minute.
+
+An agent that comes back after another has counted its sinks' cycles has taken those for lost. So it is told to *start afresh*: it drops everything
+but its settings, and calls again as a new process. So is an agent whose heartbeats name another cluster, and none of its words count until then.

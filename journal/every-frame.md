@@ -192,3 +192,16 @@ These seeds remain.
 | 2001530 | An agent's clock steps by 56 ms, and one frame in five stays late. | Not traced. |
 | 3001001 | An agent's clock steps by 12 minutes while a program has a turn, so its hang seems old, and the chain is revoked at once. | Real monotonic clocks do not step. |
 | 2004795 | A line loses three frames at a time, with no news, beside a bad link. | Not traced. |
+
+## The rules in 0.7.0
+
+While a chain has grants of two phases, its camera's one turn in a cycle stays with the old grant. In a migration it passes at a cycle that source and sink
+both work out from the old grant's end (`protocol/grants.h`). After a failure it passes as soon as the ledger says so (`ledger/grants/turns.h`).
+
+Sources and sinks keep one rule (`frames/instance.h`): each turn or word has a later name than the last, and lies in another cycle. Whatever
+reaches a sink is told by that rule. Its *forecast*, from the instants of the chain's specs, only says what to wait for. A sink hears that a result is missing some time after the last one that the chain's grants
+and the last link's profile allow: half a period, or as long as its frames may be late, but by the deadline. A result that comes after that counts as `host_lag`.
+When plant time goes back, the carrier serves nothing until it has passed the last instance that it or its former process has served (`ends/time_reached.h`).
+After a boot it goes by the time that the agent has last saved on its disk (`agent/time_marks.h`). The controllers name each **era**, a stretch in which plant time has not gone back.
+If the saved time is of another era, the carrier waits until 10 s past it.
+A stage's skip on a grant that has yet to give a result waits for the answer of one that has, but never until the deadline. A result that lacks an input waits likewise for a grant whose last one had it.

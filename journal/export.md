@@ -57,3 +57,17 @@ The whole steelworks (3,000 chains) exports in 0.16 s as 39,528 windows, and in 
   earlier than ours, so it does not test a longer delay there. Between stretches the times come from our own `physics.h`.
 - A series of whole slots is one open window, also on a link that is only partly reservable.
 - Its simulator takes any number of queues, and we use one for each hop. Fitting a port into a switch's 8 is not tried.
+
+## The rules in 0.7.0
+
+### TSNKit
+
+| In TSNKit | So the export |
+|---|---|
+| A stream is one frame, and nothing computes. | Has a stream for each frame, which ends at an edge node. Its `deadline` is when the next part of the path needs it. |
+| Every link has 1 Gbit/s, a hop takes 2 us, and two nodes have one link. | Starts a new stream where that is not so, and scales each `size` to take its true time. |
+| Frames start on ticks of 100 ns. | Widens windows into a slot's spare time. It says where there is none, since a frame may seem late there. |
+| There is no jitter, and a frame takes one path. | Has each chain's present grant, without its standby or the grants of a timed change. |
+
+Each hop has a queue of its own, so a busy port has more than the 8 queues of a real switch. TSNKit's schedulers, unlike its simulator, refuse a
+stream whose deadline is longer than its period.

@@ -59,3 +59,16 @@ of view in the repair queue.
 frame waits for a tick at each agent, and is dropped when it is 250 ms behind. Frames on a path of more than 25 links are now passed on
 as they come. Shorter paths still lag by about 6 ms a link, and a failure loses all that is on its way. That is why the slowest chains
 of a later fault are those that an earlier one moved far: about 220 ms on 25 hops, against 150 at the median, with the leader lost too.
+
+## The rules in 0.7.0
+
+A network can hold datagrams up for tens of milliseconds, without warning and too seldom on any one link for its ends to learn from. The
+controllers see the whole plant, so they learn it (`src/controllers/health/alarm_delay.h`). Each false alarm makes the leader wait 10 ms longer before it
+calls a part `suspect`, from 44 ms up to 84 ms. A step fades in ten minutes, so the wait settles at about one false alarm in that time, and a
+plant that has none loses nothing. Each controller keeps it over a restart.
+
+For 10 s after the controllers have restarted or stalled in a plant that has chains, the leader acts only on `down`. Hosts are busy then, and a report may be read long before the word that ends it.
+
+A false alarm is a reported silence that ended by itself, and was ruled on or came within 5 ms of that. One of 84 ms or more teaches nothing, since no
+wait would have hidden it. Links that come back together count once. A failure's reports gather during the wait, and enter the log as one verdict.
+The wait delays neither `down` nor `failed`, nor the switch to a fallback.

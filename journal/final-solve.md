@@ -79,3 +79,47 @@ I looked for a way to end the wait, and built none of these:
 
 The estimate also erred the other way (seed 12001969). A chain had lost its edge node, and its camera's switch was `down`, so no room was kept for it. The switch came back, and the chain was revoked for room that requests had taken.
 Such a chain now keeps its claim until its ends have `failed`. So a hall that dies with its nodes and its cameras also holds the others back for 0.9 s on a full plant, where it was 0.27 s.
+
+## The rules in 0.7.0
+
+Scarce room is settled in two steps, both in the leader.
+
+1. **The first repairs** give displaced chains free room as they are reported. Each such repair is **flagged** for the two seconds of its failure, or for 1.1 s if an absence of the controllers has used those up. Flags are renewed for as long by a final verdict that is overdue, and when the log has stood still for 0.9 s while a chain had no place.
+2. **The final solve** runs when a verdict is final and a chain is still out. It takes those chains and the flagged ones together, by priority and then by the tighter deadline.
+   One that is out takes free room, or else the room of flagged repairs that come after it. A flagged chain keeps its repair if that still fits at its turn.
+   Otherwise it is a **loser**, and is placed or revoked in the same way. A loser whose own verdict is not final gets only free room, and waits for that verdict.
+
+One entry carries the placements, the losers' new places and the revocations. After 16 searches in vain the solve goes on in a further entry, so that the rest are sifted in parallel.
+The ledger checks that each grant fits, that its chain still needs it, and that each loser is flagged.
+
+The solve leaves out the repairs of a failure that began more than 400 ms before its own. A dead node's failure begins with the first of its links to fall silent.
+A chain that has met only a false alarm never gives way, but it does if another part of the path that it left has really failed. Versions without frames get only free room.
+
+What is left of a torn graph's grant runs beside its flagged repair, so the sinks that were spared lose nothing if it gives way. An attached graph that has also lost an input of a join
+cannot do that. It gets its sink back only in the final solve, about 0.9 s after the failure, and then keeps it.
+
+**A request that competes with a displaced chain waits** until that chain runs or is revoked, which is about a second at most.
+It competes if it would use any of these, and the chain could reach that part within its deadline:
+
+- the links of that chain's source or sink, or those of their switches;
+- an edge node that the chain may run on, unless the nodes around it have plenty of idle lanes: twice what the displaced chains there need, and 4 to 32 more;
+- such a node in any case, if the chain has no place and needs memory. The same holds once its path is `down`, unless the chain is simulated and a like node on the same switch has a wholly idle lane;
+- a link between switches, or to an edge node that the chain may use, that is more than half full, or has less than twice the largest displaced chain's bytes free. Across passive switches, the booked rates count;
+- the link of such an edge node in any case, unless the links of those around it have twice the displaced chains' bytes free, or four whole links' worth.
+
+While any chain has no place, the same goes for the chains with flagged repairs, since they may yet lose them. A repair that does not start holds requests up only for its two seconds.
+
+Other requests go ahead. None waits for a chain that has lost its source or its sink, unless those may yet come back while its edge node is silent. Nor does any wait while no controller reaches either end of the silent link, or any neighbour of the silent node.
+On a full plant, requests in other halls do wait for a chain that could run there, since promise 6 gives it any room that opens. Drains, standbys and protection wait in the same way.
+
+**While a silence is reported that the ledger does not have yet,** a controller proposes nothing that takes room, except repairs of chains that are out. Nor does it let a move start
+on that path. The same holds after its own stall, until the agents have answered.
+
+**A chain whose only place is in doubt waits for it.** That is a place on parts that are `suspect`, `down` or out of touch. The leader plans the
+chain again at each verdict, until 1.5 s after its own silence began, and for 270 ms after the final verdict at least. A new leader inherits that wait. One that is loading waits for an agent that is out of touch for its `startup_us` longer.
+A chain on which no part has failed is never revoked. If it has yet to run, and its grant or its fallback waits for an agent that is out of touch, it moves if there is another place.
+Otherwise it is `admitted`, and names that agent in `unconfirmed`. An `unheard` agent counts as out of touch if the grant joins it to one that is heard. So a chain says `displaced` only while a verdict can end that.
+
+**A revocation stands only if no such room has opened since it was planned.** Otherwise the chain is planned again, as it is if another chain of its round is revoked and still holds room. From 1.6 s
+after the silence began it stands anyway, since a repair may need the last 0.4 s. So it does in a [crowd](../docs/internals/repairs.md#crowds).
+When many chains are revoked at once, the numbers in their reasons follow a moment later, in a further revision.

@@ -93,3 +93,16 @@ branch for good. What is left of a grant and its fallbacks is a function of them
 ## Left open at first
 
 A torn graph had no right to a lower priority's new place, and kept its dead branch beside a cordon. [graph-faults](graph-faults.md#the-second-round) mends both.
+
+## The rules in 0.7.0
+
+| Step | Does | In `src/controllers/planner` |
+|---|---|---|
+| Split | Takes the tightest path first. Each branch gets an equal share of the risk, and waits before each of its joins for the other inputs. | `branches` |
+| Graft | Forks where the fewest new links are needed, plans the branch, and books it so that the next one sees it. | `grafter`, `graph_draft` |
+| Again | A branch that fails changes the waits, the order or the join's node. The whole grant is then proven. | `graph_search` |
+
+The [return of a stage's state](../docs/internals/agents.md#state) is one more source, whose branch starts a period before the deadline and is tried first. Frames then wait for the join at their source, so that a failed node loses few.
+
+A repair or a fallback starts from the hops that can stay, and adds only the branches that are missing. If one finds no way, a repair gives up the end or the
+spare input that costs least, and tries again. A graph with several real cameras keeps its phase unless it is out.

@@ -120,3 +120,20 @@ Two changes were built, and are in commit cf1aff97. After a failure that left ch
 | | Both changes | 4 | 9 | 61,586 |
 
 So I had fitted the seeds that I traced. On the others it gains nothing for 18% more moves, and it was taken out again. In the one further loss that I traced, eight chains had been unable to go home before that failure.
+
+## The rules in 0.7.0
+
+A chain's **home** is what it held before a failure first hurt it. The ledger keeps that until the chain is there again, gets another spec, or is moved by
+`rebalance`, for a request or by a merge. The homes of a failure's chains fit beside each other, so going home undoes the failure exactly.
+
+| Step | When | Does |
+|---|---|---|
+| Homecoming | A part returns while chains lack something. | Those go home, by priority. Retries meanwhile take a free home or nothing, because a lossless move cannot part two chains in each other's homes on a full plant. It ends when no more can go, after a second without a move, or after 2.5 s. |
+| Retries | Then. | The rest take any room. |
+| Improvement | 2 s after a return, and again when room opens; otherwise not within 10 s of a failure. | A chain with more links or a longer gap than at home, or whose standby shares more zones, goes there, or to any better place. For one that still lacks something, room is made as for a request, if only chains with a home have to move. |
+
+An **errand** is all the moves for one chain's sake. Those in its way go home in turn, and in a circle one steps aside. It is tried out whole on a planner, and made only if
+fewer chains then lack something, or the sum of all links and gaps falls. So healing comes to rest. The moves go in waves, while no repair is under way. No room is kept
+for a later wave: if a request takes it, the errand is dropped and planned again. Only chains that have a home, run on open parts and have no change under way or timed are moved.
+
+In `admission`, `healing` chooses the errands, `shuffle` finds their moves, and `groomer` runs them on the leader as an `itinerary`. `schedule` takes the same steps.

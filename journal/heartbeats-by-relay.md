@@ -44,3 +44,16 @@ between the controllers is full: event streams, tables and replies compete with 
 A follower of three had been made to wait for the leader's word on each commit, since that cost nothing on loopback. On 34 machines it
 cost a round trip at two controllers of three. The median to `admitted` was 0.91 to 0.93 of etcd's put in the same minute. With the follower counting its
 own disk and the leader's again, it is 0.74 to 0.84.
+
+## The rules in 0.7.0
+
+### Relayed reports
+
+An agent that has lost the controllers may still have neighbours. When one of its links or ways falls silent, it reports through them with each heartbeat
+whether that goes on (`agent/report_relay.h`). So a suspect link fails or recovers in time although neither end is heard, and a node whose word still arrives is not missed.
+
+Each keep-alive says how many agents lie between its sender and a controller that answers within 15 ms. A report goes only to the nearest neighbour, through 63 agents at most, and so reaches one controller once.
+That tells the others. While all controllers are late, nothing is relayed. A silence that was 2 s old when its witness lost the controllers is left out, and an agent holds at most 256 reports.
+
+A report carries an HMAC under a key that its witness tells only the controllers (`protocol/relay_proof.h`), and counts only while the witness's own heartbeat is late. A report whose key is unknown counts for nothing.
+So each controller keeps the keys in its notes, and tells the others those of the agents that have fallen silent (`health/relay_keys.h`).

@@ -103,3 +103,16 @@ The new timing also showed an old fault, [N2265](bugs/n2265-late-switch-after-a-
 - [The judge and the sockets](the-judge-rests.md), and [the first stalls](a-stall-warns-of-others.md), have entries of their own.
 - `Heard` still shares its connection with proposals and pings, and grows with the number of agents.
 - A change of the plant, a restart and the handshakes cost what they did. Nothing was run on separate machines.
+
+## The rules in 0.7.0
+
+Each agent sends a **heartbeat** to its controller ten times a second, and at once to all when it has news. Its **word** lists the agent's nodes, their programs,
+and those of their links that are not well. That stands for a **lease** of 900 ms. A controller that is late must never get more to read for it, so:
+
+| Where | What happens | In |
+|---|---|---|
+| The agent | A heartbeat that would repeat the last word on its connection is sent as a **beat**, which has only the time. | `agent/session.h` |
+| A controller's `agents` threads | A heartbeat overwrites that agent's last. However long the controller is held up, it finds one from each. | `feed/intake.h` |
+| | They answer at once, from a **standing answer** that the controller renews. That runs out after 100 ms, so a controller that is stuck still loses its agents. | `protocol/standing_answer.h` |
+| Its `controller` thread | A beat that comes in time only sets its agent's time. A report that an agent repeats is proposed once. | `health/evidence.h`, `feed/feed.h` |
+| Between controllers | Every 20 ms each tells the others whom it has heard, with a digest of each word. One that lacks a word asks for it. | `health/word_exchange.h` |

@@ -36,3 +36,25 @@ Without the pact the same model serves cycles twice.
 
 The simulation no longer excuses two hosts for any reason. It now excuses missing cycles in two cases (`tests/simulation/host_waits.h`): after a handover that involves a broken host, and while a host says that it is silent and has lost both.
 Its seeds showed two mistakes. A chain said `running` while its new host still held the results back, and [the wait began only with the repair](bugs/n1760-late-repair-waits-twice.md).
+
+## The rules in 0.7.0
+
+A hosted device's source, sink, orders and counts live in the agent of the host that the grant names (`model/hosted.h`). A real chain's grants through another host
+are held until the ledger names the instant at which the old ones end, unless they are a repair (`ledger/grants/host_handover.h`).
+Whatever grants there are, the chain's **stints** give each instance to one host at each such end (`ledger/grants/stints.h`). They follow the best grant, but never change for an instant less than 0.1 s ahead.
+The carrier serves only the instances of its own stints, and begins when the host before it has finished (`ends/stints.h`). The duty passes at the same instant.
+A host may miss that news, so the hosts keep a **pact** (`ends/host_pact.h`). Each sends the others a word every 50 ms, with the stints that they have yet to echo and its own last instance. The list of the later ledger holds.
+
+1. A host serves only while each other host has answered a word of the last 700 ms, or a controller a heartbeat of the last 350 ms. That becomes 900 ms when the two have been apart for 2.3 s.
+2. A host that learns of another's loss serves none of those instances until that one has answered, or until the first rule has silenced it. A controller may lag by 300 ms, so it waits that much longer than a controller's answer holds.
+3. While a displaced chain has no new grant, further answers of a controller do not count for its ends. So that wait runs from the first suspicion.
+
+A host may not know of all others. So while it has no controller, it asks its neighbours every 50 ms whether it knows all hosts of its devices, and they ask their controllers (`agent/host_checks.h`).
+It falls silent for a device that has a further one.
+After a restore, an agent that has not been serving an end waits as it does for a host that gives no answer.
+
+In a drain each frame takes one grant, so the devices follow the frames, whenever each agent hears of the instant. A camera's next host starts its held grant on the former host's word (`agent/handovers.h`).
+If a source switches late, the sink's former host puts its handover off for the frames that still come to it, and both hosts count by the new instant.
+
+A camera has its turn a cycle before the release. So its new host also leaves out each cycle whose turn the former one may have given, by the phase that the stint names.
+Each word to a sink has a **lease**, which ends when another agent may begin (`ends/sink_leases.h`). The SDK leaves out a word whose lease has ended. A sink whose SDK does not is refused on a device with several hosts.

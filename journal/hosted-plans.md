@@ -102,3 +102,24 @@ These have processor time booked. At 5% the plants with room lose at most 1%, bu
 
 - **`conveyors`.** Of a port's 16 kB, a ring cable's jitter takes 7 and two frames take 3, before any chain's burst. We worked out a bound on both classes together for its fullest ports. It spares at most an eighth of their memory, so we did not build it.
 - **Shared memory** is the sum of the ports' worst cases, though the cables cannot fill all ports at once. With half as much again, central holds 1,439 with slow chains first. A joint bound is the next thing to try.
+
+## The rules in 0.7.0
+
+A [segment](../docs/switches.md) is one `Hop` and one `Leg` for each of its links, and only its JSON is a single hop. It holds no slots, so to the placer it is a
+time that passes, and to the ladder its sender's stall is one more jitter.
+
+| Step | Does | In `src/controllers/planner` |
+|---|---|---|
+| Hosts | Chooses each hosted device's host and stretch before anything else, by the rates and the memory in use on the way, and the host's processor time. A picture's first stage is tried on each of its camera's hosts, since sending it on takes its rate twice. A camera prefers a host that has jobs of its period, which keeps empty hosts for other periods. Each combination of hosts is tried, up to 64 stretches in all, except where one look at a stretch's ports or its host shows that it is full. | `host_choice`, `planner` |
+| Route | Keeps to [the switches' ways](../docs/internals/ways.md#in-the-planner). Prices a port by its rate, by how full its memory is, by how near its level is to what the allowances permit, and by what the segment adds to a switch's shared memory. | `router`, `way_guide`, `port_room` |
+| Fit | Gives each segment the levels that it meets now, and headroom up to those of a full plant. Time that is free, or half of the slack, buys time for a frame from each like chain that the ports could hold, which matters on slow links. A tenth of it buys the headroom once more. The rest goes into a low rate. A first grant leaves time for its standby to send the picture on. | `segment_fitter`, `port_room` |
+| Trial | Books the grant's segments, lets the levels rise, and undoes that. It stops at the first memory or allowance that is passed, which may lie far from the grant's own ports. The next route avoids the port from which that spread. | `model/levels` |
+
+A segment without headroom stops the levels of its ports and of all ports before them. So it is a last resort, and in a plant with more than 64 devices a new chain is refused instead.
+
+In such a plant all searches of one plan share a `Budget`, of one search for each of the chain's ends. A stretch that has held one search up is not tried with other hosts of the other ends.
+If all stretches are full, one search on the empty plant is the whole explanation. `remedy` adds what only the plant's owner can mend.
+
+Releases move the levels only before the next plan or checked booking, so a trial that takes grants out and puts them back costs little.
+
+`carry_room` keeps an attached chain's route off agents that cannot carry it.

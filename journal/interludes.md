@@ -41,3 +41,27 @@ In 6 of its 96 cancels, a quicker spec's last frame lay in the first cycle of th
 
 `--seed 1075 --controllers 5 --with attached move other_camera timed_change cancel agent_cut_off` loses cycles on a healthy path, with and without interludes.
 A change was aborted 0.2 s before its instant, which is in time, but that entry was applied 0.34 s later. The camera had stopped by then. No fix was tried.
+
+## The rules in 0.7.0
+
+### What a sink counts
+
+Simulated frames carry virtual times. A hop spends only the frame's own budget and the slot's physical capacity, draws its jitter, and
+holds the frame until its virtual time has come. So a crash loses what the node holds, and a slow host makes no frame late.
+For a second after a new spec has kept its grants, they get the smaller size and time and the later deadline of the two specs.
+
+If the sink's own agent stalls for 0.25 to 2 s, what was due meanwhile and does not come counts as `host_lag`.
+
+A good cycle is counted when its deadline has passed, and a miss 250 ms later. The ledger's **duties** say which cycles were due. A duty passes with the frames, so no count
+waits for a trial's verdict. A frame of any version counts for the cycle in which it was released, unless two simulated versions overlap. Cycles of a chain that had already ended are taken back when the sink
+learns of the end, if that is among the ledger's last 250,000. Each agent remembers the counts of its last 100,000 ended chains.
+
+An abort just before the switch leaves an **interlude** between two duties, since nobody knows on which version the sources send meanwhile.
+No cycle is due in it. Each frame that reaches a sink counts, once the last has had its time (`dataplane/interludes.cpp`).
+An agent that has all of a chain's sources, and has heard in time, goes on with the old version and says so in its confirmation. The ledger passes that on, and the sinks then expect and count every cycle until that version ends.
+
+If an operator commits a move to other sinks before its sources have confirmed, the duty stays with the former sinks until they have (`ledger/grants/duty.h`).
+
+After a timed change, a sink counts from the instant, whether or not the new spec has started.
+
+A sink that starts while its chain is running counts from the first frame, if that comes within a second and with no new grant.

@@ -94,3 +94,15 @@ The history checker holds each result against its release, its `deliver_at_us` a
 2. A small result's pacer rests for most of a period, so it can be only a little early or late. Twice the least rate would give it half a period.
 3. Protected chains, standbys and states' returns keep their booked times. A join that can do without an input never goes late.
 4. A grant on trial that is its chain's only one could go late too.
+
+## The rules in 0.7.0
+
+**A booking is the latest time** (`dispatch/leeway.h`). Each instance of each grant has a **claim** on its booked slots, until its frame has passed, or is known not to come in time.
+A frame or a batch starts at another time if its declared time fits beside all running work and all other claims, and if no frame of it that has a claim then ends later than booked.
+So work and claims never exceed a slot's capacity, a frame that comes in time finds its slots free, and every proof stands. A segment's rate is always booked, so there a message only keeps clear of the ones before and after it.
+
+- **Late frames.** One that has lost its claim carries its **lapse**: where it fell behind, and why. The sink's agent counts it by that if it is saved. Whichever agent drops it records that as the reason.
+- **Lanes.** A frame whose slots have begun waits for a late or overrunning call while its booking has time to spare, and is then a late frame (`dispatch/lane_starts.h`).
+- **Overruns.** A job that keeps overrunning is charged its real time, and then forfeits its claim (`turns/conduct.h`).
+- **New grants.** Work in free room ends within 100 ms. A grant that comes meanwhile loses the frames whose slots that work still has, so it cannot count as running before its room is its own.
+- **Links** are judged as if each frame had left at its booked time. A stage is judged by the time that its booking allows it, also if a slower result is still of use.

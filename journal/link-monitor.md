@@ -100,3 +100,41 @@ The 2% above was worked out for one link. The manual then warned that a path ove
 every link healthy, which is a broken promise with a note on it. Lowering the threshold to suit the longest path would make
 1% of loss take minutes to tell from bad luck. Asking three times instead of once makes a link's cost p(1 - (1 - p)²)³, which is
 1.2 in a million at 2%. It costs nothing where nothing is lost.
+
+## The rules in 0.7.0
+
+An agent works in **ticks** of 10 ms. Each end of a link sends a keep-alive at each tick, as in BFD. It carries a sequence number, a timestamp, and the transit time
+of the last one that came back. From these an agent reports each link that is not up.
+
+| State | When | Until |
+|---|---|---|
+| `silent` | For 44 ms no usable keep-alive has come, or the other end says so. One is of no use if it took over 250 ms, or if its clock has jumped. | One comes. |
+| `degraded` | It loses more than 2% of them, or its delay is 83 ms more than its `delay_us`. One burst of late ones does not count. | It has been well for 5 s. |
+| | It keeps dropping out for two keep-alives or more, more often than once in 25 s. | It has been well for twice the time between the last two, and 5 s at least. |
+| | It is 5 ms too slow for 250 ms, and brings frames too late for the rest of their way. | It has not been slow for 5 s. |
+| `held` | It has had three outages in 30 s. A restart of the neighbour is one, however quick. | 5 s have passed. |
+| `starting` | The neighbour is new. The link counts neither for it nor against it. | It is heard, or 1 s has passed. |
+
+**Loss.** A missing datagram of simulated frames is asked for up to three times, so a link that loses 2% costs its chains one cycle in
+800,000. A loss of 20% is found in about half a second, and one of 5% in about three.
+
+**Delay** is half the round trip. Delays add up along a path, and a frame is dropped when it is 250 ms late. So a chain that
+crosses degraded links may get nothing through although each of them passes keep-alives in time. Its status names the link.
+
+**Clocks.** A node serves its slots by its simulated network card's clock. Cards stamp keep-alives on the wire, so any
+difference beyond `clock_error_us` is found. The hosts' own clocks are compared too. They come from a controller over the network,
+so what counts there is a *change* that drift and the controllers' corrections do not explain. A change that is smaller than the
+link's real delay cannot be seen, and makes no simulated frame late. A step ends when a controller corrects it, or is put down to
+drift after 100 s for each millisecond.
+A slow answer leaves an agent's clock behind. If a neighbour's keep-alive shows more than 1 ms of that, the agent catches up, but only to a time that all of the controllers' answers allow.
+After a second without a controller's correction, an agent leans towards its neighbours: at each tick it moves by the sum of the leads beyond 50 us that their stamps prove, and by at most 1,000 ppm.
+Agents and controllers take a time service's slew off their monotonic clocks, as far as it is faster than 300 ppm (`base/slew.h`).
+
+**On a busy host detection slows down, by itself and within a bound.** Each agent tells its neighbours how late its host has
+woken it of late. A link is given four times the second longest recent stall of either end, and at most 400 ms. The memory
+of a stall fades in about 5 s. A single stall, or one above 250 ms, changes nothing. An agent counts only the ticks that it
+has run, so it blames nobody for a stall of its own, or of the whole machine. It misses nobody while datagrams are unread.
+A stall counts as neither loss nor delay.
+
+**Keep-alives come first.** Reading datagrams, passing frames and working out notices go in steps of about a millisecond. While a controller's
+message is being installed, keep-alives leave between its grants.

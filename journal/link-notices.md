@@ -101,3 +101,47 @@ Two things now stop those switches. The [wait for stalls](keep-alives-first.md#n
 had always ended as if frames were lost, which sends the kept ones. That end now says when it had only waited, by a `deaf_ms` of 1, which 0.2.0 reads as any other end.
 
 The last row is one run. Its chains were loaded in two parts, the first while some agents were still starting, so fewer cross each switch. A delay that is longer than any before it still causes a false switch, and real frames never wait.
+
+## The rules in 0.7.0
+
+The node before a fallback's first own hop keeps a copy of each of the chain's frames. A graph may have such a node on each branch.
+Its fallback counts for a part only if every branch that it needs leads there, since no other branch hears of the failure.
+No controller takes part in what follows.
+
+1. A node misses a keep-alive by 4 ms, which is 14 ms after the last one, or a pulse by as much.
+   It says so in its own keep-alives, so the other end learns of a link that fails one way.
+   With only simulated frames it first waits for twice the recent stalls of the hosts or the link, up to 62 ms, since false switches take time and reserve.
+   A node that has heard none of its other neighbours since may itself be deaf. It waits until one of them is heard, and says nothing if it misses them all.
+   Only a device's host goes on then, since it may be the last server left. Its fallbacks yield the reserve to all others.
+   With real frames and pulses it waits for one pulse's time at most, and its notice then says that it is in doubt. So does one from the first three ticks after it missed them all.
+2. It sends one notice upstream on each link that brings it protected grants for the silent one, and repeats it at each tick. A node works
+   out once what a link's notice means for it.
+3. A node that keeps frames for that link, or for the node beyond it, sends on each whose turn on the fallback comes meanwhile.
+   If the repeats stay away with no word of an end, real frames go on for as long again as the failure has lasted, from 20 to 250 ms.
+4. When the link is heard again, the fallback stops. Unless the neighbour was only late, it first sends the frames that it still keeps.
+   The sink takes the first copy of each frame.
+
+A fallback gets only what the grants' budgets leave free, so it harms none. As it starts, it sends a **claim** down its own path, which waits for no slot.
+The claim names the silence and the node beyond it, is repeated while that lasts, and is withdrawn when the link is heard again. If claims compete:
+
+1. A fallback for which reserve was kept goes first. One around only a link has none if a rival takes a node on its way for dead.
+   Nor has one whose twin passes a zone that a rival covers and it does not. The same goes for a passive switch or a trunk, if the ways to two nodes across it fell silent together. The second may be that of a fallback around the first node.
+   When a program fails, only the fallbacks around its node have reserve.
+2. Of silences that began more than two ticks apart, the older goes first until the newer is reported as `silent`. One that has ended before its report goes later, and one whose witness is in doubt goes last.
+3. The higher priority goes first.
+
+A grant can be freed while one of its frames has slots, as when its job is running. A newer grant then passes in those slots only if there is room for all, so no third chain loses a frame.
+
+On a busy host many switches are false, and `frames_switched` counts their frames. Simulated frames yield to the claims of real ones by these rules.
+Real frames never yield to simulated ones, which occupy no wire.
+
+Like frames, notices are handled at ticks and carry the time at which they would have arrived. A simulated frame waits for a tick at each agent,
+so it can die in a part that it had left by its own time. The keeping node *makes up* for those, by sending them again too. If the grant has a `tick_us`, its `gap_us` counts on that.
+Otherwise `gap_us` still allows for those ticks, and holds at the default tick or a shorter one.
+
+**Pulses** are signs of life between the keep-alives, on the links of a grant whose `tick_us` is shorter than the agent's tick (`agent/pulses.h`). Each says when the next will
+come, and whether its sender misses the other end's. An end that is not heard gets one in a tick. They only start fallbacks sooner. A link's state, and all that the controllers hear, rest on the keep-alives alone.
+
+On a way, a keep-alive or a pulse that took more than 4 ms in the queues counts as having come that much earlier. So the next is due by when this one was sent, however long it waited.
+
+An agent with a protected, attached chain wakes for every keep-alive, since a real frame cannot be switched late.

@@ -47,3 +47,10 @@ The moves ride in the request's own Decide. So a stale condition or a key that h
 - Binding a protected chain to the node of the job that it ejects made that node unavoidable, so it got no fallback.
 - Equal grants were taken for each other twice: a move to the same place, and a new grant that equalled one which had drained while the
   job waited for a thread.
+
+## The rules in 0.7.0
+
+### Nominations
+
+To make room, the ledger *nominates* the room for the waiting request, and no controller gives it to another. A retry at any controller finds
+the nomination. If none comes, it lapses about 2 s after the moves should have ended.

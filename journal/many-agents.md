@@ -93,3 +93,43 @@ was not tried: an agent would notice a silent controller 200 ms later, and the l
 
 Its allowance counted only slots, and it took every core. It now counts a thread's indexes too, within 512 MiB and half of the cores. On the site the controller's memory went from 992 to 1,439 MiB,
 and no chain was displaced. It took 35 s.
+
+## The rules in 0.7.0
+
+### Offers
+
+An agent keeps a connection to every controller. It **subscribes** to one of them, which sends it the table of its
+grants and then every change. One that comes from another controller [gets only what it has missed](../docs/internals/architecture.md#the-agents-feed). Each controller answers heartbeats with an **offer**, and the agent takes the best:
+
+| Offer | Made by | The agent |
+|---|---|---|
+| follower | A follower that has applied all that the leader had 300 ms ago. | Prefers it. Each agent has its own order among the followers, which spreads them. |
+| leader | The leader. | Takes it while no follower makes an offer. |
+| none | A controller that has no leader, is cut off from it, or lags. A silent one counts as this after three heartbeats. | Leaves as soon as another makes an offer. |
+
+So a follower that is stalled, starved or cut off loses its agents by one rule, and gets them back when it has recovered.
+With no offer at all, an agent runs the table that it has. It keeps a silent connection for as long as the controller's host acknowledges
+what it sends, so a paused controller wakes to no handshakes. Otherwise it dials again after 2 s.
+
+### The line for handshakes
+
+A TLS handshake computes for up to 3 ms, so a controller does that on threads of its own, one for each core (`net/handshakes.h`). The agents wait for
+them in a line that has no limit. A handshake that has begun goes first. The rest go by the controller's rank in each agent's own order, which its greeting gives,
+so restarted controllers each let in a different third of the agents first. An agent gives up after 10 s. The line therefore begins nothing for one that has waited for 8 s, or has hung up.
+
+An agent that has lost all controllers dials them 120 ms apart, and tells its neighbours to expect stalls, since the handshakes load its host. It tries again
+after 50 to 100 ms, since a roll call would take a longer pause for absence. One that has a controller tries the others every 0.5 to 1 s. Each wait in vain doubles that pause, up to 4 s.
+
+A controller that has started is **ready** once every agent that the ledger takes to be alive has connected to it (`feed/returning_agents.h`).
+
+### The agents' feed
+
+Each agent subscribes to one controller, a follower if one is current. It gets only its own nodes, their links and the grants
+that pass them. Above 4,000 new grants a second, that news waits up to 60 ms to share a write, and probes move on only at the
+agents' ticks. News of a repair never waits for that.
+
+Each write ends with a *bookmark*: the revision that the agent's table has reached, and a digest of its slice of the plant. An agent that subscribes again sends its last bookmark.
+If the digest is still right, its new table has only the chains that have changed since, and the ids of the grants that it keeps. That takes no history, so it also works after all
+controllers have restarted. An agent that has followed its neighbours' word, or lacks a grant that it should keep, asks for a whole table.
+
+The `tables` thread makes slices and tables from a view, in one scan of the ledger for all agents that are waiting. An agent's later news waits for its table, but the answers to its heartbeats do not.

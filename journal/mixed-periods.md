@@ -101,3 +101,17 @@ The second step took `rings` 1 to 6 from 7,539 to 7,549.
 A graph with eight jobs and seven gaps, and a standby whose gaps all come too late, were refused only after every node and order had been tried. `planner/lane_count` now counts the places first.
 `schedule` took 182 and 163 ms of processor time for those two small cases, and takes 12 and 13, of which about 9 pass before the failure. Counting only after a first pass of the search left the second at 61,
 since a pair tries eight first grants. At first a standby's count asked for two places, which was wrong while its twin's node is being drained.
+
+## The rules in 0.7.0
+
+A chain needs its slots in every repeat of its period. So if chains of period Q fill a link's slots for gcd(P, Q) in a row, no chain of period P
+fits there in any phase. For periods of 12 and 50 ms, that takes only 2 ms. The part of a slot that a message leaves free is its **headroom**.
+
+A message of more than one frame is *levelled* if `cycle_us`, or the period of any booked chain, is shorter than its own:
+
+1. The route gets its slots as usual. That settles whether it fits, so levelling refuses nothing.
+2. The chain's slack, less 2 ms, is shared among its links. Of the phases that suit its first job, it takes the one with the most headroom.
+3. The message is sent again within that time, with the most headroom that all its links can keep. Time that is left goes to single links, the dearest first.
+
+Where the headroom is less than a frame, some slots keep room for a whole frame and the others for none. That pattern repeats with the common
+divisor of the plant's periods. A chain with a `survival_us` is not levelled, since its fallbacks need the slack.

@@ -152,3 +152,104 @@ After these, 13 of the first 1,500 seeds with all features broke a rule, where 3
   had the program, so no standby ever fitted, and that need came before protection. It now takes fallbacks, or a standby that is not disjoint as a step towards a new pair.
 - With real processes, a sink heard an instance twice in about half of the runs in which its agent restarted just after the chain began. Two fixes for frames that
   were never told had let an outlet begin in the past. Now no process calls a frame lost that was released before it began. The simulation's seeds had not shown it.
+
+## The rules in 0.7.0
+
+### Features
+
+Most faults lie where two features meet. So each seed draws a random subset of all of them, which `mix.h` lists:
+
+| Group | Features |
+|---|---|
+| The plant | A ring, a daisy chain or a tree, of three or four switches with an edge node and two devices each; empty or full |
+| Chains | Protection, standbys, programs that load, memory, several stages, frame rates, attached programs, batches, graphs, `readmit` |
+| Requests | Moves, also to another camera or with a gap; atomic and timed changeovers, with retires and successors; corrections, cancels and commits of open changes; making room; rebalancing; drains; plant changes; tokens; a restore |
+| Breakdowns | Agents killed, paused, stalled, deaf or cut off; nodes and links that are silent, one way too; bad links; skewed and stepped clocks; programs that die, hang, fail or overrun |
+| Trials | Stopped lines, whose cameras skip for seconds; cameras and PLCs whose programs are off; cameras that are cold or late; programs that crash with a frame in hand; new models that are broken; a hall that loses the controllers during a change |
+| Controllers | Crashes and pauses of one or all; partitions; loss, repeats and reordering; slow, old, empty and damaged disks; clock steps |
+| Time | Slow handshakes, and controllers and agents whose processors are busy. Such a controller takes time for each entry, and for each byte that it is told. |
+
+Each planning job takes time. Snapshots, pieces and windows are tiny, so that their limits are reached all the time. A stage of an attached chain waits
+for a free process and a free lane, so a job that was not booked makes another late.
+
+Two features have **met** if both happened within two seconds, and to the same chain unless one concerns the whole cluster. A campaign prints its rarest
+pairs, and with `--all-pairs` it then aims at each pair that has not met, until all have.
+
+### What is checked
+
+The same checks hold in every run, whatever it drew.
+
+| When | Check |
+|---|---|
+| Each entry | A majority of disks holds it before anyone applies it. All members apply the same, and none aborts. A term has one leader. Plant time has not jumped. A revoked token changes nothing. |
+| Each revision | No slot or memory is overbooked, by sums of messages, seats and the reserve that share no code with the ledger's. New grants pass the audit, and avoid a dead node whose links are in doubt. No request takes effect twice. |
+| Each 16th entry, and each new plant | The whole ledger passes the audit. A second ledger, which was loaded from a snapshot at the last such check and has had the same commands since, is equal byte for byte. |
+| A chain is displaced | A breakdown has touched it. A controller's own pause or restart is no reason. |
+| A chain is revoked | No sink could get a result, its status did not promise protection against that part, and no place for it is in doubt without a cause. |
+| A chain is revoked, too | A line of at most one stage has no place, even without the grants of later requests, readmissions and protection, and of the repairs that come after it. |
+| A chain stays displaced | Its two seconds do not begin again, and it is not displaced two seconds after the last change of any breakdown, unless it says `unheard` or waits for room that its own change took. No repair is tried over and over while nothing changes, and no chain gets more than 20 in a second. |
+| Each event and reply | It is the history's, is no older than what was committed when it was asked for, and shows no half of a change. Conditions held. One key gets one decision. |
+| An agent takes a table | It holds the history's grants at that revision, with their terms, also if it was sent only what had changed since its bookmark. |
+| Each read of delivery | No count has gone back, unless its agent and most controllers were lost since. |
+| 2 s after a path fails | Its chains run or load elsewhere, or are revoked, if a majority worked throughout and nothing else was broken. So does an old spec whose move still waits. |
+| At rest | All ledgers are equal byte for byte. Each agent holds exactly its grants. Every request has its answer, every order is confirmed, and only changes for a distant time are open. A `readmit` chain that fits is back, so is a graph's end, healing has ended, and a chain that is alone is protected again. |
+| Each missed cycle | It has a reason at that time and at that sink, as below. No sink counted more cycles than were due, nor fewer unless it was killed. |
+| Each call and result | A call in free room takes no booked lane. A frame that came in time is done by the end of its slots, unless its own host had trouble. No result comes before its `deliver_at_us`. |
+| Each attached frame | Its source had one turn in that period. Each sink that it leads to heard its result or a cause, once and in order. No result is of an older spec than the one before. |
+
+`Outages` knows the true breakdowns, and walks each grant with them. A sink may miss cycles only while no grant delivers to it, while its chain's status
+says that a timed change is not ready, for a gap that the client allowed, while its status names a source that is out of touch as `unconfirmed` after an abort or a switch, or while an attached chain's first results of a quicker spec wait for the last of
+the old one. A real frame is taken for one phase, so while the turn passes to a grant of another phase, neither grant counts as standing in for the other. If one part fails alone and the chain's status did not list it as `exposed`,
+the misses must also keep within `gap_us`.
+
+After a step of the monotonic clock that keeps plant time, which real hosts do not have, the checks of timing are off, and frames and counts are judged only up to the step. `gap_us` is not
+checked for a skewed clock, and busy agents get 100 ms more. A campaign's counts that begin with `excused` say how often the checks let something pass, and name the open bug if there is one.
+
+### The rules of a change
+
+`ChangeRules` keeps its own account of the spec that each chain should have. It takes that from the requests, and from the states that their changes report.
+It compares the account with each status, and with what the simulated programs have really done.
+
+| When | Check |
+|---|---|
+| After each command | Each status has the spec and the timed change of that account. So a change is kept whole or not made, an abort brings the old specs back, and a retire holds. A chain is in at most one immediate change and one timed one. |
+| While a change is open | The old spec keeps a grant, unless a breakdown has touched it or the client allowed an interruption. A timed change is armed a second ahead or aborted, and begins at its time. |
+| A change commits by itself | Each source, stage and sink that differs from the old spec has answered a real frame of that chain since the request. |
+| A change aborts | It was cancelled, superseded, or not ready for its time; or one of its models is broken, a changed camera has failed three frames, or a breakdown has touched one of its chains. A stopped line is no cause, and nor is a camera that is off or late. |
+| Each frame and result | Its spec was in force. A spec that was retired, replaced or aborted has frames only while one of its sources is named as `unconfirmed`, and for 0.23 s more. Once a change says `aborted`, only a source that has failed may go on. |
+
+### Large failures
+
+No simulated plant has enough chains for a [crowd](../docs/internals/repairs.md#crowds). With `--large-failures`, one to three chains are one, and a pass's entries have one to four places. Only the priorities then count,
+and a revocation beside room that opened during its round is excused and counted. Jobs run one after another, so only `LargeFailure.ThePlacesThatThreadsFindAtOnceFitTogether` has places collide.
+
+### Passive switches
+
+`--passive` makes some or all switches of a seed's plant passive, and gives some devices hosts. It draws from a random stream of its own.
+CI runs 370 such seeds. Fresh ones [break a rule more often](running-passive-plants.md#what-is-open) than with an agent on every switch, mostly where a device changes its host.
+
+### State
+
+`--states` gives some stages state and some specs params, from a random stream of its own. Each turn keeps its own number, so the descent of every result is known. A sink's result must descend from
+its last one. Half of the killed agents lose their files too. A state may begin anew only after a retire, after a spec that has no room for it,
+or if such a loss meets a breakdown of the stage's own agent. The sink must be told.
+The same check ends the scripts in `state_stories_test.cpp`, which draw new specs, aborts, restores, spare machines and losses of power one after another, on both kinds of switch.
+
+### Scenes
+
+A few promises need a set-up that chance would not give. These runs add their own checks to the others.
+
+| Option | What happens | What must hold |
+|---|---|---|
+| `--contests` | An edge node fails, only some of its chains fit elsewhere, and new requests compete for that room. | No revoked chain has a place once the lower priorities and the newcomers are gone. |
+| `--bad-links` | A link loses 10 to 30% of its datagrams, or delays them by 0.1 to 1 s. | After 4 s of loss or 1 s of delay it takes no grant. Its chains leave, or say that they cannot. A link with 0.5% of loss and 20 ms of delay troubles nobody. |
+| `--regions` | Of six cells, five die one or two at a time, or most fall silent at once. | Each region is dealt with in its own 2 s. When most fall silent, a chain with no witness runs on and says `unheard`. |
+| `--clocks` | The clock of an agent or a controller steps by up to an hour, around restarts of controllers. | Plant time does not jump. |
+| `--shifts` | Every chain begins, changes and ends at a set time, also with no controller. | The sources release exactly the frames that were due. |
+| `--readmissions` | A chain is retired from a full plant while revoked ones wait. | None stays out for room that is free, or that a lower priority got. |
+| `--haste` | Five chains are edited, moved, timed and struck, each within a few periods of its last change. | No cycle is lost without a reason, or beyond `gap_us`. |
+| `--waiting-moves` | An edge node fails while new specs load for up to 4 s. | The old specs are repaired, and no move costs its chain its place. |
+| `--attrition` | The processes of one program die one by one, while its chains have timed moves. | No entry aborts, though grants that were booked no longer fit. |
+| `--dark-zone` | All nodes of one zone fail at once, in two runs of five while no controller runs. | No chain that said it would survive that is revoked, or loses more than its `gap_us`. |
+
+`--zones` gives any other kind of run the same zones, and chains that ask to survive them. The sums of the reserve are then kept for each zone too.

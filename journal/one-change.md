@@ -108,3 +108,16 @@ Three of the testers' scenes of 0.4.0 still show what they were written for, sin
 | A broken model interrupts a stopped line, and `apply` has stopped waiting | An interruption has no way back in the ledger. | `test_an_interruption_that_fails_with_no_command_waiting_is_not_committed_and_says_so` |
 | A timed spec loses its only place, and takes the old one's at the instant | An armed timed change is made. | `Changes.AChainWithNoPlaceLeavesATimedChangeButAbortsAnImmediateOne` |
 | N326 | A timed change evicts nobody. | `LostReservation.EvictsNoRunningChainAndSaysWhatHindersIt` |
+
+## The rules in 0.7.0
+
+### Drafts
+
+A command edits a *draft* of the chain, and publishes it. Publishing works out the orders and each version's state, and sums the versions up in the status that
+clients see. The ledger counts how many of a change's chains are ready or proven, and gives the change its next event when all are. So a report on one chain costs
+the same in a changeover of 10,000.
+
+### Migrations
+
+That holds while a source's or a sink's program is missing too: word of each period still passes the new grant, so its agents report it and find its checklist idle.
+`ledger/grants/roster.h` grades them. Two grades have a silent part and still work, so they are replaced as in a drain: *carried*, by a fallback, and *torn*, a graph in which some sink still gets results.

@@ -94,3 +94,15 @@ It cost 150 lines in `lab/`. The record lists no faults and no stalls, so the ve
 
 The review hoped to save 1,200 lines. It grew by about 400 instead. The two had fewer rules in common than their sizes suggested, and graphs, seats,
 the rest of promise 8 and 35 more tests came in.
+
+## The rules in 0.7.0
+
+### What a stall excuses
+
+| To excuse | It takes |
+|---|---|
+| A displaced healthy chain, or a revoked one | An agent's stall of 34 ms, which with the 10 ms between keep-alives is 44 of silence, or of 890 ms |
+| A lost simulated frame | An agent's stall of 240 ms |
+| A lost real frame, where each hop allows 25 ms | An agent's or a program's stall of 15 ms |
+| A gap that passes `gap_us` by n periods | A stall of over n − 1 periods |
+| A late repair, verdict or timed change | Stalls as long as the excess, also of a controller, its disk or the recorder |

@@ -78,3 +78,22 @@ On an idle machine, in this order, as p50 / p99 in ms. These runs still had the 
 
 That is about 35% of etcd's put. But etcd was slower in this hour than the 0.97 / 1.50 seen before, and the old build reached 41 to 52% in it.
 The gain is the 30% between the builds. Beside twelve busy cores, where polling is barred, it was 0.9 to 1.4 ms against etcd's 1.3 to 1.5.
+
+## The rules in 0.7.0
+
+### Races and refusals
+
+If another plan took the room first, the request has *lost a race* and goes back to step 1. Controllers prefer different nodes
+when they are busy, so few do. After three losses a request tries a random phase, where nobody else is looking. When a large
+changeover loses, all controllers hold back the plans that touch its links and nodes until it is decided.
+
+A request also waits while it competes for room with a displaced chain. A refusal is put off for up to 1.2 s if its cause is
+about to pass: a part nearby is in doubt, or it would fit without the chain's own draining grant.
+A refusal for lack of room waits until the plans that were held beside it are decided. If one of them was not booked, the request is planned again,
+up to 16 times. A controller with more than 64 open requests skips that.
+
+A refusal goes through the log too. It stands only if nothing has been freed since it was planned, or if it was planned after
+the controller had caught up with the log. A read or a dry run waits for an empty proposal made after it arrived.
+
+A controller numbers its proposals and addresses them to one term, and the leader appends only ascending numbers. So a
+proposal is in the log at most once, and the log itself shows when one is lost for good. Only then is it made again.

@@ -43,3 +43,33 @@ for another half second on a path that nobody repairs. Graphs with several camer
 ## What stays
 
 An agent needs about 0.3 s to miss its controller. Until it has asked its neighbours, its camera follows the last order, and the status names it as `unconfirmed`.
+
+## The rules in 0.7.0
+
+### How a grant starts
+
+A new grant's source probes each of its **branches**: the hops in a row to a sink, or to a join that another branch goes on through.
+It releases once all of them have answered, and [its order](../docs/internals/agents.md#orders) allows. The grant becomes `active` when a controller has heard that from every source.
+A grant also releases once its second copy and one of its fallbacks have answered, so that the fallback has frames to carry.
+For a running chain with protection or a standby, a source says so a deadline later, when no frame is left that only the old grants have.
+
+### Terms
+
+Each grant has a **term**, outside which it releases nothing. A chain's terms together are its sources' **order**. A source runs the version whose term
+contains the present, whatever it has missed before (`agent/source_order.h`). If it hears late, it changes over at the first instance for which it has given no turn.
+
+After each new order the controller asks the source's agent to confirm it, and asks again every 100 ms. The answer says where the source has switched, if that was late.
+An abort is confirmed only after the last turn of the aborted version. [The life cycle](../docs/internals/life-cycle.md) says what waits for a confirmation.
+
+### In the ledger
+
+A new version's grants are *held*, and have no term until the change is armed. The ledger then names the instant at which the old term ends and the new one begins.
+A source that hears late switches at the next instance that it can, and says where. If it is over 0.1 s late, it first probes the new path again, since that may have died meanwhile. If the new spec has only other sources, the old ones are told to stop once
+those have confirmed. A simulated spec that shares no frames with the old one simply overlaps it.
+
+An abort leaves the old term whole if the sources can hear of it before any turn of the new version. A source gives that version no turn before the old one's last, however long the new period is.
+
+Whenever a term changes for a grant that a source already has, or its turn passes to another phase, the chain's `order` becomes that revision, and the source is `unconfirmed`. This one number serves
+switches, aborts, retires and drains. After a restore, a node whose agent has not been heard since is named as well, and its chains do not say `running`.
+
+A sink's *duty* follows the frames. It passes to the new version at the switch, and back at an abort, so no count depends on how a trial ends.

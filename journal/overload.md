@@ -155,3 +155,21 @@ now carry priorities: the log and the controllers' messages first, then agents a
 | After | All | 4.4; 4.2; 4.8 | 13; 13; 22 |
 
 This helps only where the queue is the host's own and heeds the priority, as `pfifo_fast` does. `fq_codel` and a switch's queue do not. An agent's table shares its connection with its news, so it yields to the log alone.
+
+## The rules in 0.7.0
+
+Requests wait for step 1 in `admission/queue`, which measures how fast they get their turn. Puts and retires have a line each, and a new one
+gets 429 at once if it would wait more than half a second at its line's pace. After each round the API learns how many puts still fit, and turns
+the rest away unparsed. The steps of a changeover are never shed, since they come through a window of their own. A put whose client has gone is dropped at its turn.
+
+Verdicts and repairs wait in the leader's line behind the requests before them. So for 2 s after one is proposed, the decider sends back every put and retire that has waited there for 0.1 s,
+and its controller proposes it again. One request cannot be cut short, so an atomic changeover is limited by the slots that it books (`admission/weight.h`).
+
+When a controller's own link is full, the kernel sends the log and the controllers' messages first, and streams and long lists last. That
+takes a queueing discipline that heeds `SO_PRIORITY`, such as `pfifo_fast`. Whatever the discipline, event streams wait while they have over 8 KiB in that queue. The leader stays on a full link too: its heartbeats take two connections, and while a proposal takes over 200 ms,
+a connection that was told 429 is not read for a second.
+
+*Advice* is what a refusal for lack of room says beyond the planner's reason: who holds the room, and whether `make_room` or `interrupt`
+would help. It reads every grant, so `admission/advisor` gets it by a dry run on a background thread. A change waits 10 ms for it, or not at all
+above 10,000 chains, and a client's dry run 5 s. The refusal is logged only then, so that a retry gets the same answer. Advice for changes may take a tenth of a
+thread's time, and so may that for dry runs. Beyond that, refusals go without.

@@ -57,3 +57,21 @@ permission has run out. Our first version began again when the way was heard aga
 the grants that were made after it, so their senders are not waited for. Nothing stops a hosted camera. [U3](bugs/u3-freed-room-used-twice.md) has since narrowed the last two.
 
 **The check.** `MarkedFrames` in the simulation sees every marked parcel. It holds each against its pacer's bound, and requires that a freed segment which still marks fits its ports beside all booked ones that have begun to.
+
+## The rules in 0.7.0
+
+### Sending
+
+The carrier sends a segment's message by [its pacer](../docs/switches.md#the-rules) (`wire/pacer.h`), in packets of the plant's `mtu`. It wakes at multiples of half the send window, so all of its streams
+share their wake-ups, and each sends the packets that are allowed by then as one parcel. The parcels for one way are one write to the kernel.
+A message that can no longer be finished in time is given up at once, as `host_lag`.
+If two grants have the same frame for one pacer, the newer one sends it: that is the fallback, or the grant that it has become.
+
+| What an agent sends along a way | Its class |
+|---|---|
+| A message that has passed its pacer | Reserved. Only these parcels count when the way's loss is measured, and their delay counts from the end of the run and of the queues' bounds. |
+| The same, while its [room may be another's](../docs/switches.md#freed-room) (`ledger/grants/freed_room.h`, `agent/marking.h`) | Ordinary |
+| News of a dropped frame, the name of a copy, a test parcel | That of the keep-alives |
+
+If the plant states the cards' addresses, each datagram goes from the way's own address to its far one. Otherwise, and always on loopback, it goes to the address that the neighbour has advertised.
+No agent carries a stretch. A hosted camera's program may answer until its frame is due to leave the host, and a hosted PLC's program gets each result when its stretch's run begins.

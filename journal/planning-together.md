@@ -57,3 +57,23 @@ Together holds about 40 more of priorities 6 to 9. Most are large pictures, and 
 | Starting from the file's order, which has more of the large chains already | 1,656 and 1,679 on two plants, against 1,668 and 1,739 |
 | Taking the lower priorities out of the way in sixteenths | 2,761 on two plants, against 2,779 |
 | The same, and copying no grants from another order | 2,830, but then a chain of a high priority can be refused though an order holds it |
+
+## The rules in 0.7.0
+
+A changeover is a search for an order in which all puts fit:
+
+1. Grants that the file carries come first. They are used if they prove the spec and fit.
+2. Then puts go by priority, and the hardest first: those bound to certain nodes, with short periods, fixed phases or large jobs.
+3. If one is left over, these orders are always tried: the hardest first whatever their priority, the file's order with and without priority,
+   and, unless the changeover is atomic, the smallest first.
+4. Each put that is still left over goes half way to the front, again and again, until 6,000 plans have been made.
+5. If batches are in the way, the search is repeated with lists of times that are one shorter each time, until 40,000 plans have been made.
+
+The order that places the most chains stands. Then each put that is left over, from the highest priority down, puts out the lower priorities
+that are in its way, and those are planned again (`admission/precedence`). By priority, the result is at least as good as any order that was tried.
+A changeover that is not atomic is drafted in this way, and
+each put is then decided by itself.
+
+Making room first plans anew the chains whose allowances are in the way. It moves only chains that run on healthy parts and are not moving already. A moved chain may in turn need another's place, in up to
+6 waves. `rebalance` makes up to 8 rounds of moves. It moves a chain if the new node is still idler by a fifth of its lanes afterwards, or if the
+move joins two gaps without making a busier node busier. No chain moves onto a node with a label that others need, unless its own node has it too.

@@ -66,3 +66,21 @@ The site had 239 to 281 ms in release 0.6.0. What is left there is not traced. T
 - **Each planner builds its own `Topology`.** That is most of what a put still waits for. It could be built ahead too, if it had no cache of its own.
 - The command itself takes seconds. It reads the whole file, and proves every grant on a background thread.
 - An agent that was not concerned keeps its old bookmark, so its next subscription brings a whole table.
+
+## The rules in 0.7.0
+
+### A change of the plant
+
+1. **Check.** The controller that gets it proves every spec and grant of `claims_of`, which includes what an abort would bring back, and books the whole ledger in the new plant (`ledger/requests/plant_check.h`).
+   It also chooses the probes, unless only hosted devices differ. All that runs beside the decisions.
+2. **Build.** It sends the others an *edit*: the nodes, links and probes that differ (`model/plant_edit.h`). Each builds the new plant on another thread (`controller/next_plants.h`).
+   The change is proposed when they have, or after 3 s. One that has missed the edit builds the plant as it applies the entry.
+3. **Decide.** The decider proves the chains that have changed since the check, and logs the edit. If that fails, the change starts over.
+
+What follows depends on whether the change *only adds*: it alters no part, and its new links hang on switches or on new nodes.
+
+| | If it only adds | Otherwise |
+|---|---|---|
+| The decider and each ledger | Keep their bookings | Book every grant again |
+| The planners | Keep theirs, unless edge nodes are added | Are loaded anew |
+| New slices, and across passive switches whole tables | For the agents that have a new neighbour, device or way | For all agents |

@@ -55,3 +55,23 @@ We took out one rule at a time, and ran the directed tests and up to 3,000 rando
 
 Half of the rules guard against orders of events that random faults did not produce in 3,000 runs. A clean simulation
 alone would have been thin evidence for this design.
+
+## The rules in 0.7.0
+
+### Histories
+
+| A peer has | The member |
+|---|---|
+| Any history, and the member has none | Joins it. |
+| A higher epoch of the same cluster, or one that was restored over a directory of the member's cluster | Moves its files to `replaced-N/`, and joins as empty. |
+| A lower epoch | Ignores it. |
+| Another cluster, or the same epoch from another origin | Ignores it, and logs why. |
+| Another wire format or number of members | Ignores it, and logs why. |
+
+After `recover`, the first cold start needs only a majority. Later ones need every member again. That right is not in what the files
+say, which any copy would bring back. It is tied to the inode and birth time of the file `founding`, and to the machine's boot id. It ends
+before the first entry is committed, when the member hears of a leader or a later term, and with any damage. Its end is also noted
+in `/dev/shm`, so a file system that is rolled back while its machine runs does not bring it back.
+
+`init`, `recover` and a member that joins write and sync the new files in `incoming.new/`. Renaming that to `incoming/` decides. Whoever
+opens the directory next finishes the move, so an interruption leaves the old history or the new one, whole.

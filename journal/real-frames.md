@@ -123,3 +123,27 @@ suggests that stolen time is the cause: it was 87.7% on time with 3.05% stolen, 
 
 `bench/real_programs/run.py --parts chains --seconds 600` ran once at 606549f, on a 32-core AMD EPYC of which 0.27% was stolen. The 40 chains had 99.950% of their results within
 20 ms, and the worst 99.923%. 1,082 were late and 111 overran. None was corrupt, doubled or out of order. Latency was 13.8 ms at p50 and 14.5 ms at p99.9.
+
+## The rules in 0.7.0
+
+### Slots and words
+
+The carrier's thread starts with the agent's first [attached program](../docs/programs.md) or chain. It sends each message by the start of
+its slots, and calls each stage by the start of its own. A message that is late for one chance takes the next, or goes on in free room, or is dropped
+and counted. A missing packet is not sent again. A new grant that may release is reported once each sink has had one word over it in time.
+That word may be a result, a skip or a program's failure. Programs are judged by [the checklist](../docs/internals/agents.md#checklists).
+
+### Parcels
+
+A message crosses a link in sealed **parcels**, which the kernel cuts into packets where it can. What finds the send buffer full waits in the
+agent, up to 4 MiB for each neighbour. Parcels are numbered, in one series for each class, so the receiver sees a loss. The sender also says beside its keep-alives that
+it has sent some, so the receiver sees when none comes at all. It then asks for test parcels, of one packet each, rather than wait for a slow chain's next frame.
+
+The packets' headers are booked, at 154 bytes for each 1,346 of a message. Under an MTU below 1,500 the packets
+are fragmented, which takes about 4% more than is booked. A link that loses more than one frame in 10,000
+becomes `degraded` after four losses, and its chains leave it. So does one that passes no frame for 0.8 s, as behind a firewall,
+and one on which frames and keep-alives keep taking longer than its profile allows, and over 4 ms. Over 1 ms is enough if every keep-alive has taken that long for 0.25 to 0.5 s, and a frame misses its slots. Any less is enough if five frames miss mostly for that.
+
+**Floods.** Each datagram begins with four bytes that name its sender and receiver, and that others can learn only by reading their link. After 200 forgeries
+in a second the kernel sorts by those bytes (`agent_host/flood_guard.h`). Unknown ones, and those that are being forged, go to a second socket, which gets
+at most half of the thread's time. Keep-alives are guarded in the same way.

@@ -132,3 +132,40 @@ Five runs failed otherwise: four in the set-up, where a retry was refused for th
 
 That is not the half that was aimed at. What went is the kind of rule that predicts or talks back to the judge. Three of the nine are new promises.
 The deferral of refusals, with its three rules and one of the old timers, is now admission's.
+
+## The rules in 0.7.0
+
+### Order and preferences
+
+Chains are planned by priority, and then by the tightest deadline. If a chain's path comes back after its grant was freed, it gets that grant again. Otherwise a repair keeps the chain's phase where it can, and
+prefers nodes that have its programs loaded. One that is loading stays until some grant delivers, also if a better place turns up. An attached chain that takes a
+degraded link has until 1.5 s and its `startup_us` after the failure to bring a result, and is then revoked.
+
+### While a change is open
+
+A chain in an open change has several [versions](../docs/internals/life-cycle.md#versions), and each is repaired by the same code. The one that has the frames gives the chain its state,
+and its priority and deadline in any contest for room.
+
+The others get only free room, and are never revoked. If a new spec finds no place, its immediate change is aborted, and its timed change needs attention.
+If the old spec finds none during a trial, that needs attention too, and an abort then leaves the chain displaced.
+During an open edit, a new place must suit the old spec too, unless the chain is losing frames and finds no such place.
+
+### Chains that still work
+
+| Need | The leader | If there is no room |
+|---|---|---|
+| A fallback carries it | Gives it a new grant once the part is `down`, after the displaced chains. | The fallback becomes its grant when the verdict is final. It yields only to a fallback with a better claim: one for which the reserve was kept, then one that frames depend on, then a higher priority. It first waits for the verdict on that one, and until 1.5 s after the later failure. |
+| It is a graph, and lacks a source, a sink or an input | Plans that before anything else that it needs, if necessary on the cordoned parts that it uses. For a sink, it has a displaced chain's turn and rights during the two seconds, and waits only for higher priorities. While any chain is out, it takes no standby or fallback in that turn. | It gives up the dead hops, and its status has `without`. |
+| It is on a `degraded` link | Moves it, with no lost cycle, and without its protection if there is no room for that. After 1,000 such moves at once there are only 50 a second, by priority. | A fallback that avoids the link becomes its grant, on passive switches after 0.4 s. With none it stays, and its status has `"degraded": "LINK"`. |
+| It lacks a standby or protection | Adds that, once the lost part is `down`. For protection it may move the chain. A protected attached chain that finds no standby gets fallbacks. If those are too slow, it takes a standby that shares a way with its grant, and then moves to a new pair. | Its status has `standby_missing` or `protection_missing`. |
+| It is on a part that is drained, or its grant cuts frames | Moves it, with no lost cycle. | It stays, and the drain names it as stuck. A standby or a fallback that it lacks is still added. If the drain may cost protection, it leaves alone instead, at need on its fallback's slots. |
+
+A chain leaves a failing program only when its own frames have failed there, so the chain with the shortest period asks first, whatever its priority. The round therefore plans the higher priorities on the same copy before it, and keeps their room without moving them.
+That ends when their own frames have had the time to fail (`repair/untried.h`).
+
+A chain's own grant or fallbacks can hold the room that its protection needs. It then gets there in up to three moves: out of the way, to the new grant alone, and to that grant with its fallbacks.
+
+None of these is ever revoked. One that would not fit even on the empty plant, with the parts that are open, is tried again when a part is back. One that
+only lacks room is tried after any change. Retries in vain then rest twenty times as long as they took, for 10 s at most, or until a part is back.
+One that has got the same grants three times, while no part has changed, rests for 10 s or until one does.
+A chain that needs something for several of its specs is planned for each in turn. `hollowmere status` names the chains that lack something.

@@ -86,3 +86,18 @@ So trimming cannot reach 5 µs. It takes several carriers that divide the chains
 - **Several messages in a datagram** are not built. Sending was 14% of a PC's thread at 60 loops, and receiving 5%, so that is all there is to gain. The ports' bookings allow it within one class and one packet.
   But the carrier flushes before each task, and one lost datagram would count as several losses against its link.
 - Two walks over all chains are left, though not for each frame: the leases every 10 ms, and a lane's claims every 20 ms. While a lane is behind, each start still passes the frames that are overdue.
+
+## The rules in 0.7.0
+
+Turns, results and answers pass through a **ring** in each process's own memory, and its socket carries only a **bell** for a side that sleeps. The programs of one thread share a **board**, which says whose rings have news.
+The agent takes no index or offset from either, and drops a thread that rings more than it owes. A busy agent collects the news for a group's sources and sinks for up to 0.5 ms.
+Programs of release 0.6.0 and earlier, and Python on other processors than x86-64, get each record on the socket.
+
+Up to 64 results wait in a sink's ring, and each counts as on time if it has left that by its deadline. If the agent looks over 1 ms late, the sink's own answer decides. The frames that have come for one batch
+go to one process, as turns in a row. The agent reports each stage's streaks of good and bad frames, which the leader compares across nodes
+(`health/judge_programs.h`).
+
+A turn whose lane is still taken by one that started late waits for it, for at most half of the time that its grant leaves it to spare.
+A turn that has to wait for its process is dropped only if its booked time no longer fits, and its own chain's last two run times do not either.
+A program shares two files of memory with its agent. Frames that wait stay in the lower half of each, or else in the agent's own memory, so the upper half is
+free for those that are due. A stage's files hold the largest batch twice. One that maps only 512 MiB gets a larger batch in parts.

@@ -224,3 +224,26 @@ Both came from the mixed simulation, and both are a backlog's word taken for a p
 Drill 734: a dead switch had cut a region off from its neighbours, and its agents all used one follower. That follower was then cut off. The leader called the
 region down after 270 ms, though its agents need longer to turn to another controller. Now the ways to a node count against it only after that time, unless
 somebody has been heard through its controller since. Waiting always would have been simpler, but would slow the verdict on every region that loses power.
+
+## The rules in 0.7.0
+
+### Counts
+
+Controllers keep one record for each agent process, also on disk. Beyond 16,384, those of each node's older processes are added into one. A read asks every agent and a
+majority of the controllers, takes the greatest of each number, and has a majority save the result. So no count falls, whatever disk a
+controller came back with. An agent's new rows are taken only for chains that end at a device on its nodes, or have since its last tally.
+
+While a sink's node is `down` or `failed` and the controller does not hear its agent either, the cycles that were due over 550 ms ago count as `lost`.
+They stay so if the agent comes back with another cause. Cycles between a sink's last count (0.5 s or more apart) and its death are `unobserved`.
+A silence counts from when the node's links fell silent. With no verdict, a new process's wait for its first table counts as `lost` if it is over 3 s.
+A read waits for the [roll call](../docs/internals/failures.md#the-roll-call), and then for at most 2 s for the agents and 2 s for the disks.
+
+### The roll call
+
+An agent that a controller does not hear may only be waiting for it, in a backlog or for a handshake. So a controller calls the roll when it
+has started or stalled, when it leads and hears no majority, and when an agent returns while most are absent. The roll call goes on while absent agents keep answering, and ends
+when the controller has read heartbeats that were sent 300 ms after the last answer. Each agent counts once, so it does end.
+
+Meanwhile links are judged as usual and their chains are repaired, but nothing becomes `failed`. An agent that has yet to answer keeps its
+condition until 900 ms after the last answer. If all its neighbours miss it, it is `unreachable` until then. If it was the agents that were away, it fails as soon as its neighbours' word is final. A node that was
+silent already is judged as soon as the roll call ends.

@@ -56,3 +56,23 @@ routes through chosen nodes, so the planner finds which shared parts some route 
 again shunning one of them. Against all pairs of paths on 12,000 small random plants, 13 pairs shared more than the best
 pair would; each standby still shared the least that its twin allowed. Letting the two swap roles made that 11, and was
 dropped.
+
+## The rules in 0.7.0
+
+| Step | Does | In `src/controllers/planner` |
+|---|---|---|
+| Prices | A link, or a district of 24 to 64 edge nodes, gets dearer with the cube of its load. Districts that hold tight chains are dearer still, so loose chains travel. | `bookings`, `cost_model` |
+| Route | Searches outward from the source, stage by stage. Each district tells which gaps it has, and the job takes the one that it fits best, among jobs of the same period. A job that outlasts the shortest period keeps off a district's last empty node. | `router`, `gaps` |
+| Ladder | A chain with slack gets one guarded chance on each hop. A tight one gets further chances where they gain most time for their price, until the deadline is proven. Ladders need `jitter_independent`. | `ladder_optimizer`, `ladder` |
+| Slots | Puts the job at the end of a gap and sets the phase by that. On a busy link, a message that has time is spread thinly, in whole frames. | `placer`, `timetable`, `link_table` |
+| Level | Beside shorter periods, a message [leaves part of each slot free](../docs/internals/planner.md#mixed-periods). | `leveller` |
+| Long frames | Where a frame is longer than a slot, the phase and the waits are chosen together, to spoil the fewest gaps. Slow periods are stacked so that they leave room for quick ones. | `aligner` |
+| Again | What held a try up gets dearer. Later tries cut gaps in two, and then take the quickest routes at any price. | `grant_search` |
+| Last resort | An exact search over the routes' delay distributions finds the quickest, or shows that none will do. | `bound_search`, `diagnosis` |
+
+A "no" is cheap, however large the plant is. A search that has passed 48 switches for nothing asks whether any node has
+room, and whether the sink can be reached (`precheck`). It goes no farther than the deadline reaches. For a graph or a standby, the gaps on the lanes are counted first (`lane_count`). Only a refusal that
+a client will read is explained, which takes further searches. To tell `impossible`, `path_unhealthy` and `no_room` apart, the chain is planned on
+the empty plant. A graph, a standby or a protected chain is planned there whole, by a second planner. A `survival_us` is `impossible` if a stage's run time and the quickest notice of a failure
+already lose more (`impossibility`). `search_gave_up` is mostly for a standby whose second way is too slow, for routes of many hundreds of hops,
+and for chains near their least deadline or survival time.

@@ -13,3 +13,32 @@ Testers found about thirty bugs in the life cycle of release 0.5.0. The design w
 So a superseded one still says `aborted`, lists the chains that keep its specs in `left`, and its successor cannot lead back to it.
 
 [A search](sequences-of-four.md) checks these rules in every sequence of four requests and faults.
+
+## The rules in 0.7.0
+
+`committed` means that each chain got its spec, and `aborted` that none keeps it. A chain leaves a change in only these ways, and the change then lists it in `left`:
+
+| The chain | It leaves with |
+|---|---|
+| Is retired. | No spec. |
+| Has no place at the instant of a timed change, or loses it in an interrupting change with nothing left to try. | Its new spec, which is repaired or revoked like any other. |
+| Is in an interrupting change when its timed change falls due. | The spec that has the frames. If that is still on trial, the change stays open, and has the chain again if the timed one is aborted. |
+| Is revoked before its switch, in an interrupting change. | Its old spec. |
+| Has been interrupted, and its change is superseded. | Its new spec. |
+
+If any other version on trial loses its place and that cannot abort the change, the version is revoked and stays in the change.
+
+A request that cannot fail later is committed at once: adds, edits and retires, and a put over a version that has not begun. An attached chain that is added
+beside a retire is its successor, and is tried.
+
+A request that names all chains of an open change *supersedes* it. The chains for which it asks the same pass to the new change as they are, so they do not switch back and forth.
+If the superseded change had no way back, the new one has none.
+
+A timed change only notes the chains that are as it asks, each with a digest of that spec. A put that alters one makes it a member, with copies of its former grants, which fit since a chain's grants share their slots. If all its chains are as it asks, it has no member until then.
+
+A request has one *wish* for each chain that says what becomes of it, also whether it begins a new life with no state. While the request takes effect, no change but its own moves on.
+An edit would free a standby or fallbacks at once, so in a changeover that could be aborted, a spec with fewer of those is a `put`.
+
+A changeover may take the room of simulated chains that it retires. Their grants are then freed at once, but whatever they needed beyond the new grants stays booked as
+the chain's *old room* (`ledger/changes/old_room.h`). Only a request that supersedes the change, or retires or interrupts the chain, may use that. After an abort the ledger gives the chain its old grants again, once the new ones have drained. Idle fallbacks in their way are dropped, and a chain that still cannot return is repaired or revoked. Marks in the old room keep newcomers from programs and batches that an abort must free (`model/loans.h`).
+Working out a change's old rooms costs as much as the change is large. So it is done only for a change that a command has touched, and once for a series of retires and reports in one log entry.

@@ -105,3 +105,11 @@ What is not mended:
 - These were not traced: 120000334 of `--zones`, and the passive seeds 120000454, 120000456, 120000541, 120000587, 120000603, 120000648, 120000768 and 120002221.
 
 Not tried: an attached device whose program runs on only one of its hosts, jumbo simulated frames, and `bench` or `replay --storm` on such a plant.
+
+## The rules in 0.7.0
+
+A way across [passive switches](../docs/switches.md) is one link to the agents at its ends. It comes with the grants that use it, or as a probe in
+the table, and has keep-alives like a cable. An agent folds each segment of a grant into one hop (`agent/fold.h`). The sender of a silent
+segment cannot tell which part of it has failed, so it starts all fallbacks that cover the segment.
+
+A simulated fault of a passive switch or its link is told to every agent with `"if_crossed": true`, and acts on each way over that part.

@@ -73,3 +73,9 @@ Six more seeds outside CI's sets failed during the last fixes, and fail in the s
 | Frames of a chain that was over | 2 |
 | Runs that were judged only until plant time was bent | 56 |
 | Runs whose busy agents were made quick enough (W21) | 21 |
+
+## The rules in 0.7.0
+
+No draw depends on how many others the product has caused. Each request and each fault has a random stream of its own, which follows from the seed and its place in the scene.
+It picks its chain by name, and not by position. A delay follows from its purpose, its process and the millisecond. So one more message changes the run only for a moment,
+and a change of the product leaves the scene as it was, apart from what answers to the new behaviour. Timing can still shift, and move a fault into a narrow window or out of it.

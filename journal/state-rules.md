@@ -25,3 +25,42 @@ which stage a state belonged to, that a state had ended, or that a state was the
 
 A chain's first spec gets the identities by position, which are those of release 0.5.0, and so does any spec that has no recorded names. Later specs inherit them. So no saved state is converted,
 and no key changes while a chain runs. Names and claims are recorded from feature version 5 on. Until then a quick swap of machines goes unseen, as before.
+
+## The rules in 0.7.0
+
+1. At the deadline of the frame before, the keeper sends the states back on each grant. By then that frame's result has been told or is lost for good.
+2. The stage is a join of its frames and that message. To the planner, the proof, probes and orders, the keeper is one more source (`model/state.h`).
+3. The new state goes on behind the result's bytes, also through later stages and with a skip. It names the turn that left it and the state which that turn began with.
+4. The keeper takes a copy that continues its own state, saves that state, and tells the sink. One that does not continue it counts as `lost`, which happens only if a change or a repair makes frames overtake.
+
+A state is kept under an identity that the ledger gives it (`model/state_names.h`), and the time since which its chain has had state. So another program or a new chain with the same id begins empty.
+The keeper drops a state only when it tells a result of a spec that lacks it.
+It saves its states in a mapped file, which outlasts the process (`agent_host/state_file.h`). An agent that stops in order copies that to the disk, and deletes the copy before it serves again.
+
+**A keeper serves only while the ledger shows that nobody has replaced it.** With its states it saves the chain's life, the ledger's epoch, the newest grant that it knew of and the sink's **claim**,
+and it compares them with each grant that is installed. One that still gets the chain's frames when a backup is restored goes on in the new epoch.
+After any break it asks the ledger for a new claim, which puts all states in doubt that were saved before, on whichever disk.
+
+A node that runs the stage is a **witness** (`state/witness.h`). It remembers the last states that came back, with or without a frame, and those that it has made since. It forgets them at a restore, but not when its grant goes.
+The ledger lists each chain's witnesses, with the times of their grants. A keeper that lacks the states, or has any difference in that comparison, holds an **inquest** (`state/inquest.h`):
+
+1. It asks each witness through its controller (`feed/testimony_relay.h`), and repeats that through the others in turn. Meanwhile it sends no state back, so the stage gets no turn.
+2. It waits until the ledger has its new claim.
+3. It takes the newest states that the witnesses know. If one is silent or has lost its memory, and had a grant late enough to have made newer ones, the states begin anew.
+
+An agent's open questions ask for at most 256 KiB together, and one more for each witness (`state/questions.h`). A witness answers at up to 48 Mbit/s. It counts as silent when it has answered
+none of that agent's questions for 2 s in which the agent had a controller.
+
+Of two copies of a result, the keeper takes the one from the node that also made the state before, or else from the older grant. So the witnesses can tell which was heard.
+If it takes any other, or a frame that the next one has overtaken, it first sends them its choice, on the way of the returns (`dispatch/witnessing.h`). So it does when a result ends a state.
+If the copy that it does not prefer comes first, it waits for up to half of the time that it has to spare.
+
+A trial's returns lack the states that an abort would need, so a witness sets aside what it knew before. An inquest takes those up again unless they have ended.
+A witness may miss the notice of an ending, so the keeper also has the ledger record it, in a new claim.
+
+A stage that can run only on its sink's host would have no witness on another machine. Admission then appends a **copy** to its spec (`model/state_copy.h`), a stage that the agents run themselves.
+It hands each result on unchanged, and its node is the only witness that the ledger lists. The leader gives the chains of release 0.5.0 theirs (`admission/late_copies.h`).
+
+The node of a timed spec is a witness only from shortly before its time. The sink's own host is none after the last frame of a spec that has been replaced.
+
+A turn's `params` come from the spec of its own grant, so they take no room on a link. The time at which a picture was taken is a part of each parcel's head.

@@ -67,3 +67,35 @@ One slow witness holds up the whole room, until 300 ms at the most. So does a me
 
 Reading the retries showed one more case in which being slow brought more work: [N2441](bugs/n2441-repeated-reports.md). Handshakes, tables, event streams and healing were not tried under overload.
 The old loop is a planted bug now: an agent that no controller answers sends all that it holds at each tick.
+
+## The rules in 0.7.0
+
+### The judge
+
+One function, `judge_parts`, turns the latest heartbeats and the ledger's conditions into new conditions. It remembers nothing, so a new leader
+comes to the same verdicts without waiting. It looks only at what is reported, overdue or not healthy.
+
+The **judge** (`health/judge.h`) calls it on a thread of its own. Every controller tells its judge what has changed, and a beat that comes in time is no change.
+The leader asks for verdicts at each piece of news, and every 50 ms until nothing has changed for 2.3 s. Then it asks once a second. Programs are reviewed only on the nodes that have changed, unless one fails its frames.
+
+### Links and nodes
+
+**A link** is what the worse of its two ends says. The age of a silence is the witness's own measurement. If neither end
+is heard, the link stays as it is, but a silent one fails when either end does. An agent that has just started says nothing of a link until it has heard or missed the
+other end. If it was missed and the other end is out of touch, that end cannot have its new key, so their link takes over the node's silence.
+
+**A node** has no witness of its own, so it is judged by three rules:
+
+1. It is no better than its best link.
+2. It is *missed* if its heartbeats stopped just when all the neighbours that are heard lost it. It then shares its links'
+   condition from their first report on, and so do the other nodes of its agent. A switch that has only lost its cables
+   reports that itself, so it is not missed, and the chains between its own devices run on. Agents that have been missed by a witness for 58 ms
+   and have not spoken since do not vouch for each other. So a room's servers are missed together, unless an agent outside speaks for one of them.
+3. If it is not heard, it is no better than the best path to it from a node that is. So a whole region fails with the links
+   at its border. If some path is still open, the node has only lost the controllers, and is `unreachable`.
+
+**When most of the plant falls silent at once,** the third rule is not used. The controllers cannot tell a dead plant from
+being cut off themselves, and revoking would stop a factory that works. Nodes at the border still fail by the second rule,
+and the rest become `unheard`, as does one whose witnesses fall silent before its verdict is final. "Most" is more than half of the nodes that can have an agent of their own, and "at once" is within a lease. So
+regions that die one after another fail one by one. The third rule still holds for a node on a passive switch across which two agents that are heard exchange keep-alives, or across which a host gets answers to its pings and no keep-alive at all. A healthy agent also counts as failed if it loses its controllers, and every link
+that they have word of, within the same 0.3 s.

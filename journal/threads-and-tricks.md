@@ -77,3 +77,31 @@ An exception in any of the API's threads ended the process, so one bad read stop
 Such a call now gets 503 `internal_error`. It was 500 at first, but clients of 0.2.0 know only 503 as "the outcome is unknown: retry with the same key". The tests fail on that reason, since a retry would hide it. And a task that belongs to no call is logged and dropped. A failed `CHECK` still stops the process.
 
 A search for copied lines and unused functions in `api/` and `server/` found none worth a change.
+
+## The rules in 0.7.0
+
+### Each thread of a controller
+
+| Name, as `top -H` shows it | Nice | Work |
+|---|---|---|
+| `replica` | 0 | Raft and its sockets. If `controller`, `decider` or `judge` is stuck for half a second, other than computing within one entry, it gives up the lead. |
+| `log-writer`, `snapshot-writer` | 0 | Append and sync, in groups; encode snapshots straight into their file. |
+| `controller` | 0 | Applies the log, reads what the agents have last said, and wires the cores. |
+| `decider` | 0 | On the leader, applies commands and encodes their effects. Elsewhere it follows the log, so that its controller can lead at once. |
+| `judge` | 0 | On the leader, [turns the agents' words into verdicts](../docs/internals/failures.md#how-the-leader-judges). Elsewhere it only follows the changes. With `--planners 0`, `controller` does that too. |
+| `plan-repair` | 0 | Repairs and drains, against the ledger alone: a held plan may yet be turned away. |
+| `plan-admission` | 3 | Requests of up to 8 puts. Each has a few milliseconds of work queued, and single requests go before a changeover's. |
+| `plan-background` | 10 | Larger atomic changeovers and dry runs, making room and advice, each on a thread to itself. They report progress and have no time limit. |
+| `agents`, `api-loop`, `api-accept`, `lookup` | 0 | The agents' and the clients' sockets, TLS, parsing and host names. `agents` also makes each agent's news, and [answers its heartbeats](../docs/internals/failures.md#heartbeats). It uses two threads, and one more for each 1,000 agents, up to eight or three quarters of the cores. |
+| `gossip` | 0 | The other controllers' messages that grow with the plant, such as who was heard and the sinks' counts. They have connections of their own, so proposals and pings never wait behind them. |
+| `tables` | 0 | Makes the agents' slices and tables. |
+| `handshakes` | 10 | Computes the agents' [TLS handshakes](../docs/internals/failures.md#the-line-for-handshakes). |
+| `api-feed`, `api-history` | 3, 10 | The event streams, live and from the past. |
+| `api-pool` | 3 | Large bodies and replies. |
+| `api-huge`, `api-search` | 10 | Backups, plant changes and the history; what-ifs. They read a view. Tokens that only read have threads of their own. `what-if --all` uses up to half of the cores, and as many threads as fit into 512 MiB. |
+| `log` | 0 | Writes the log, so that no other thread waits for its reader. Agents have one too. |
+| `credentials` | 0 | Reads certificates and tokens again when their files change. |
+| `archiver` | 3 | Encodes and compresses the decisions, retired statuses and older revisions that are kept. Takes the fingerprints, builds the next plant, logs verdicts and frees large things. |
+
+Each planner thread has its own copy of the bookings, so a lane has fewer threads where its copies could take more than 512 MiB. An idle
+background thread lets go of its copy. In a flood of changes only one repair thread keeps its copy up to date.

@@ -52,3 +52,11 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 3. **A queue dies with its agent,** and a new host of a sink cannot know what the dead one had told. Those parts have no word and no count.
 4. **In a drain, a burst that is still waiting at the former host** when its stint ends is not handed over. `push` refuses the frames that would not get an instance there. The new host takes them only if its source has the pictures too.
 5. **`delivery` counts instances,** and not parts.
+
+## The rules in 0.7.0
+
+A [triggered source](../docs/triggers.md) gets no turns. `ends/triggers` takes them in its place, and keeps each open until its frame's last chance at the source's host. `ends/part_queue` gives each pushed frame
+the first open one from its trigger on. A turn that gets none goes on empty, which frees its claims, lets a new grant start, and shows the sinks that the path works. So hosts, moves and fallbacks know only instances.
+
+Each message has a **manifest** (`frames/manifest.h`): the source's count of parts, and the tags of the latest. It is booked as 512 bytes, travels in the first parcel, and goes on with the news of a drop.
+At the sink, `ends/part_words` turns the word for each instance into one for each part that its manifest newly names.

@@ -142,3 +142,17 @@ For most of the plant, a stale status is cheaper than stopping a factory that wo
 
 A connection that closes would tell a killed process from a cut one. It says nothing of a silent crash or a loss of power, and
 a firewall's reset looks the same, so I left it.
+
+## The rules in 0.7.0
+
+### Drills
+
+A storm seldom leaves a majority alone for two seconds. With `--drills`, each run has one lasting breakdown instead, and
+whatever could delay its repair comes within 1.5 s of it:
+
+- A minority of controllers crash and restart, pause, lose their agents, or are cut off from the leader or from all, one way or both.
+- The plant changes.
+- All agents stall again and again for up to 100 ms, or once for up to 1.3 s. Beyond 0.7 s no controller is harmed as well.
+
+With one controller harmed and no stall, a repair must also keep within 1.7 s, which is less than [its budget](../docs/internals/failures.md#where-the-two-seconds-go).
+With `--rolling`, controllers instead restart, pause or lose their agents one after another, and as many as a majority can spare are out throughout.

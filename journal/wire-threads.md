@@ -102,3 +102,11 @@ Overload still costs the higher priority some frames: it takes three losses to b
 - **Small frames cost what they did:** 40 control loops of a hosted device take 0.6 of a core. At 80 the thread is full, and most frames are late, since nothing sheds a hosted chain. A quarter of that time goes into waking the programs, and no function of ours has over 3%. [Rings in shared memory](rings.md) followed, and gained less than we hoped.
 - **Sending is still on the carrier's thread.** A `Send` is ready for another, but that needs its own key, its own series of numbers, and [cancels](carrier-parts.md).
 - No real network card was used. With single packets over a bridge, one run of 12 Gbit/s had all frames on time, on 1.5 cores.
+
+## The rules in 0.7.0
+
+A neighbour that has a grant for large frames gets an **inlet**: a further socket on the agent's port, to which the kernel sorts its datagrams (`agent_host/inlets.h`). There are up to 32, and further neighbours share them.
+Any free wire thread serves an inlet, one at a time. It puts each parcel's bytes in their place (`wire/gatherer.h`) and passes the head on, so the carrier checks and counts every parcel as if it had read it.
+Only the carrier's thread seals, so no nonce can be used twice.
+
+The control side sends the keep-alives, at an ordinary priority. A round that is 2 ms late gets priority 21, ahead of all frames. If a table leaves it no time for two ticks, it gets 18 for a while, and the carrier rests for it (`agent_host/loop_guard.h`).
