@@ -15,4 +15,4 @@ An independent tester, which is a model, found it.
 **What went wrong on the way.** The first limit was 100 million steps, and ten times the passive steelworks turned out to take 98. It is now 150 million. The site with passive switches takes 250 million and 21 s, and is refused.
 
 **What was left.** Each controller chose the probes on its main thread. That took 0.17 s of processor time for the passive steelworks, 1.3 s for the passive campus, and 7.8 s for ten times the former.
-It [now does so](n715-a-plant-change-builds-all-anew.md#the-probes) only when it starts.
+It [now does so](n715-a-plant-change-builds-all-anew.md#an-earlier-step-the-probes) only when it starts.
