@@ -15,3 +15,9 @@ That one belief was N1566, N1567, N1568 and N1576.
 
 **A hazard that the rule made.** The next result's values now arrive before their count. In a burst, a PLC that saw one count could read the next result's values, and then act on them again.
 So a verdict stays for half a period, or 50 ms at most. At first that held only for good results, which was N1800. [A later rule](who-writes-to-the-plc.md) covers every word and every copy.
+
+## The rules in 0.7.0
+
+### How long the values stay
+
+Read the values in the same scan. They stay for half a period after their count, or 50 ms if that is less, unless the same cause follows. If the requests for the values and the counter together take over 30% of a period, they stay for 0.8 periods less that time. So after a delay the program makes up at least a fifth of a period with each result, unless the three requests take longer than the rest.

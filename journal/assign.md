@@ -66,3 +66,9 @@ In `halls`, more than half of the devices reach their hosts in both rooms throug
 
 That is too little for its price, so it is not in the product. The derived trees are the limit. There are eight, and in a tree at most three of the twelve halls' switches can have more than one uplink.
 A cure needs a tree that is rooted at each hall's switch, together with that cost. The derived trees may never change, so `assign` would have to add further ones, and the plant's owner would have to ask for that.
+
+## The rules in 0.7.0
+
+### Hosts
+
+`assign --hosts` chooses these. Near edge nodes that can run its stage and have the least to do. They span two zones if they can. The spares of one zone are spread over its trunks and neighbours, for the day that it is lost. A sink whose loops keep its hosts busy gets one of another kind among three, for its other chains. A sink that [keeps a state](../docs/state.md) gets only one.

@@ -63,3 +63,33 @@ overdue results once the sink has twice taken longer than a period. In one run, 
 | The agent hands a slow sink one result at a time | A sink that polls would then be starved again, as in [N261](bugs/n261-polling-sink.md). Results in the socket cannot be taken back. |
 | Jump to the newest result | It throws away results that still meet their deadline. |
 | Skip after any pause | A sink that pauses once catches up by itself, and has been promised a word for each period. |
+
+## The rules in 0.7.0
+
+Call `fail()` for a frame that your model cannot use, since that harms no other chain. If a stage's process dies or hangs instead, the chains whose frames it
+was working on are under suspicion, so that one camera's pictures cannot crash the model on every node in turn. That lasts for 30 s, and longer while the chain is `failing` or waits to be readmitted.
+
+| The program has died on a chain's frames | Then |
+|---|---|
+| Once | The chain gets no new seat in a batch, and repairs keep it and the program's other chains on different copies where they can. It is not placed on the program's last copy if other chains use that, could be repaired there, or were revoked for that death and have `readmit`. Without another place it is revoked. |
+| With a new spec, before its first answer | Those frames go to no fallback, unless the process had not read them, or was overrunning already on frames that it used to answer. In a trial, the new spec is not placed on the program's last copy if the old spec calls that program too. The change aborts instead, and the old spec gets that copy unless other chains use it. |
+| On a second node, before any result there | It is placed on no copy that other chains use. |
+| Once, by a crash on a copy that is left with one process, if they came on a fallback, a standby or the second grant of full protection | The agent withholds its frames for 0.9 s. If other chains use that copy, it does so until the dead process is replaced. |
+| On three nodes | It is placed on no further node. |
+| Twice on one node | The agent withholds its frames, and its sinks hear `failed`. It tries them again after 2 s, or after 4 to 30 s if other chains use that copy. A restart by hand ends the wait. The chains of a batch are tried one at a time. |
+
+A hang counts as a death only after 1.2 s. Until then, the agent withholds a chain's frames while two of them are overdue in processes that other chains may need, and they count as overruns. One is enough if the next would take the last process of a fallback's or a standby's copy.
+
+A copy counts as left only if its node takes new grants, and the other chains may run there. For 1.2 s or two periods after a death, those that the suspect has a grant or a fallback on do not count.
+
+A process that is ended by SIGTERM, SIGKILL, SIGINT or SIGHUP has not crashed, and puts no chain under suspicion. But it does count as a crash:
+
+- if the program on that node has yet to answer one of that spec's frames, or was killed on them in the last 30 s, since it may be killing itself;
+- if the frame was 0.2 s overdue, or the signal is SIGKILL and the machine's kernel has killed any process for lack of memory since this one attached;
+- if the program catches the signal and exits within its turn;
+- if the agent cannot see the process, or if its parent reaps it first on a Linux before 6.15.
+
+So it is safest to drain a node before you stop its model. If a program runs on only two nodes, give its important chains
+`protection`: a suspicion takes away no grant or fallback that a chain already has, once its spec has had an answer.
+
+A standby gets each frame at the same time as its twin, and a fallback gets the frames that follow a crash. So bad frames reach two copies, of which the second keeps its last process if it had two.

@@ -71,3 +71,17 @@ The whole steelworks (3,000 chains) exports in 0.16 s as 39,528 windows, and in 
 
 Each hop has a queue of its own, so a busy port has more than the 8 queues of a real switch. TSNKit's schedulers, unlike its simulator, refuse a
 stream whose deadline is longer than its period.
+
+### What real switches could enforce
+
+The ledger says that one chain may send so many bytes in one slot, and the agents keep that room for it. No single mechanism of real gear does.
+
+| Mechanism | Would enforce | Would not |
+|---|---|---|
+| Time gates (802.1Qbv, `taprio`) | When each traffic class may leave a port | Which chain sends, or how much. Lists can be as short as 63 entries. |
+| Stream gates (802.1Qci) | Each chain's window on the way in, and on some chips its bytes | Holding an early frame, which it drops instead. Some chips have too few entries for a ladder. |
+| Launch times (`etf`) | When a host sends | Any budget |
+| `SCHED_DEADLINE` | Processor time in each period | A table of slots, or anything on a GPU |
+
+Switches also change their tables one at a time, and some only by a reset. So Hollowmere programs none of these mechanisms, and only an agent enforces the slots of a link.
+[`export`](../docs/commands.md#export) writes each port's timetable, for your own tools. To use hardware switches, declare them as [ordinary switches](../docs/switches.md), across which chains book rates instead of slots.

@@ -37,3 +37,11 @@ With real processes, 100 chains at 2 Hz and two cores of a busy machine, 0.6.0 l
 |---|---|
 | A list that a host has amended stays. | An agent that changed its controller got a table, whose later version undid it. The former host now amends each new list again. |
 | A host may wait for any frame that is not its own. | After a false alarm it had a short stint of its own, which was over by then. It waits only while it can still keep the sink. |
+
+## The rules in 0.7.0
+
+The controllers name the instant of a handover 0.1 s ahead, and for a camera one period more, since it has its turns a period early. A drain or a new spec loses nothing by that.
+A new spec does lose results if the camera's host hears of it late. If an agent hears of a drain late, the hosts put the handover off among themselves. The PLC's former host then needs an answer from the next one before it tells a result, which takes about 20 ms of the deadline.
+A repair through another host brings its first result only from that instant on, and until then the old host tells the PLC of the misses. If the alarm was false, the device goes back in the same way, and the cycles between can be lost.
+
+A host that has stalled for more than 80 ms first asks a controller whether it still has its devices. If none answers, it goes on after as long again, or 0.4 s at most.

@@ -121,3 +121,17 @@ the same in a changeover of 10,000.
 
 That holds while a source's or a sink's program is missing too: word of each period still passes the new grant, so its agents report it and find its checklist idle.
 `ledger/grants/roster.h` grades them. Two grades have a silent part and still work, so they are replaced as in a drain: *carried*, by a fallback, and *torn*, a graph in which some sink still gets results.
+
+### If old and new do not fit together
+
+The change is then refused. Try [`--make-room`](../docs/applying.md#making-room), or let a new product's chain keep the id of the one that it replaces: a chain shares slots with
+its own next spec if the period and the phase stay. An atomic changeover may also take the room of the simulated chains that it retires.
+No other request, repair or drain gets any of it until the commit. After an abort those chains are `displaced` until the new specs have drained, and then get their room back,
+also on a cordoned node. If that room has failed or is drained, they are repaired or revoked. A put of such a chain may use that room only with `--interrupt`, since its old spec is to run while the new one loads.
+A put that would keep a new chain in that room after an abort is refused with `change_open`.
+
+`--interrupt` lets a change take the old room of its own chains, and of the attached ones that it retires. To swap a model on a node with no memory for both, use
+`--atomic --interrupt` with all the chains that use it there. Only the chains whose room is needed are interrupted, and the others run until the switch. The interrupted ones have a gap, which counts as missed cycles, and **the change
+cannot be aborted or cancelled**. It still has a trial. If that fails while `apply` is waiting, `apply` puts the old specs again, and waits up to its `--timeout` for a program that has crashed. If it fails later, the change needs attention, and you apply them yourself.
+If a new spec loses its place before the switch, such a change waits for room. Correct it, or retire that chain.
+A change that replaces it while it is open has no way back either. To avoid that, `commit` the first one before. Otherwise that says `aborted`, and lists under `left` the chains that still have its specs.

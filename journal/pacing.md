@@ -75,3 +75,25 @@ If two grants have the same frame for one pacer, the newer one sends it: that is
 
 If the plant states the cards' addresses, each datagram goes from the way's own address to its far one. Otherwise, and always on loopback, it goes to the address that the neighbour has advertised.
 No agent carries a stretch. A hosted camera's program may answer until its frame is due to leave the host, and a hosted PLC's program gets each result when its stretch's run begins.
+
+### Freed room
+
+No switch can stop a sender that has not heard that its grant is gone. So when a failure or an interruption frees an attached chain's segment, its rate is not used again until the sender confirms that it has stopped.
+That normally takes some tens of milliseconds, and for an `unreachable` sender it takes until that is heard again. A new grant that needs this room does not start meanwhile, and its status says what it waits for.
+A repair does start at once, but until then it sends its frames as ordinary traffic, with no guarantee.
+
+A sender that has `failed` is not waited for. An agent that has been stalled for 0.75 s, or whose way has been silent for so long, stops marking its frames by itself, and begins again when a controller serves it.
+An agent that has only lost the controllers goes on marking.
+
+A hosted camera confirms nothing. Its source program must stop it within two periods and 0.2 s of its last turn, as [the GigE source](../docs/devices.md) does. Its room is kept for that long after its host has confirmed or failed.
+Only the same camera gets it at once.
+
+After a restore, an agent may still be running grants that the backup lacks. So an attached grant that crosses passive switches awaits its room, until each agent from which a tree leads to one of those has reached a controller again, or has fallen silent to its neighbours.
+
+| Meanwhile | Does |
+|---|---|
+| A grant that its agents have run all along | Goes on as before. |
+| A grant that only the backup has, or whose agent has restarted | Runs, and sends its frames as ordinary traffic. |
+| The repair of a `displaced` chain | The same. |
+| A new spec, or a readmitted chain | Waits. |
+| A drain, a new fallback, or any other move of a chain that runs or of an armed spec | Goes ahead as usual, with its marks. |

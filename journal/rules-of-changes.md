@@ -42,3 +42,18 @@ An edit would free a standby or fallbacks at once, so in a changeover that could
 A changeover may take the room of simulated chains that it retires. Their grants are then freed at once, but whatever they needed beyond the new grants stays booked as
 the chain's *old room* (`ledger/changes/old_room.h`). Only a request that supersedes the change, or retires or interrupts the chain, may use that. After an abort the ledger gives the chain its old grants again, once the new ones have drained. Idle fallbacks in their way are dropped, and a chain that still cannot return is repaired or revoked. Marks in the old room keep newcomers from programs and batches that an abort must free (`model/loans.h`).
 Working out a change's old rooms costs as much as the change is large. So it is done only for a change that a command has touched, and once for a series of retires and reports in one log entry.
+
+### Changes that meet
+
+- A chain can be in one immediate change and one timed change. If the immediate one is still open when the time comes, it is aborted. It stays `preparing` until then if its first frame would come later. One that was made with `--interrupt` cannot be aborted. The chain goes back to the spec that had the frames if the timed change is aborted, and an unfinished trial of that spec then goes on.
+- To correct an open change, apply a file that names all of its chains, with the same `--at` if it is timed. That replaces the change. A chain for which a timed file asks what runs now is listed as `cancelled`.
+  Any other put on one of its chains waits a second, and is then refused with `change_open` or `already_timed`.
+- If you retire a chain that is in a change, it stays retired even if the change is aborted, and the rest of the change goes on without it. That holds for its timed change too, unless you set that after the retire.
+  A timed put of a chain with state is refused while an open change retires that chain.
+  The API lists each chain that has left a change under `left`.
+  To get a replaced chain back, cancel the change instead of retiring the chain that replaces it.
+- If the old spec's path or program dies during a trial, `status` says so. The old spec is repaired only into free room. If there is none, an abort leaves the chain displaced.
+  The old program gets no frames during the trial, so if it has begun to fail them, that shows only after the abort.
+- If a chain's old spec finds no place after a failure, and its switch is not about to come, the change is aborted before the chain is revoked. Apply it again. If it was made with `--interrupt`, only that chain leaves it.
+  A chain whose new spec has `readmit` stays in its change, says `revoked`, and runs again at the switch. So does any chain at the time of its timed change.
+- If a chain is revoked with the spec that an open change has given it, a put of that spec brings it back, and it stays in the change.

@@ -60,3 +60,16 @@ more than half their packets without pacing, and some with too small a memory.
 - **Freed room** and the senders' side are in [pacing](pacing.md).
 
 Pinned paths and the booking of keep-alives came next, and have [a page of their own](ways.md).
+
+## The rules in 0.7.0
+
+### Moves, graphs and protection
+
+- A message forks only at an agent, so its sender sends it once for each receiver. A standby, a second copy and the two grants of a move each take their own rate too.
+- A fallback starts at an agent, and its segments are booked in full, since no switch can share out [a reserve](../docs/protection.md#the-reserve). Lanes are shared as usual.
+  The fallback for an edge node takes over the pacer of the segment that leads to that node, if the chain is a simulated line. An attached chain or a graph books both.
+  On the links that those two have in common, it costs only what it needs beyond that segment.
+- A hosted device has one host for all of a chain's grants, and a hosted camera sends each frame once. Its stretch and its host are therefore `exposed`. A repair
+  may take the device to another of its hosts. So may a drain or a new spec, which pass from one host to the other between two frames. The program on the new host gets no frame before that, and is `untested` until it answers. A new spec goes back if it fails, but a drain does not.
+- A hosted camera sends one picture after the other, so an attached chain moves to an earlier phase only by as much as its picture leaves of the period. A put with an earlier `release_us` than that gets `no_room`, and is told how far it can go. With `interrupt` it is admitted, and loses a few frames. The same holds for a new period, and for a put that leaves too little time before the phase of its chain's timed change.
+- Keep-alives that queue for more than 8 ms start a way's fallbacks, as if it had failed. So their wait never delays the sender in noticing a silence. [A gap](../docs/protection.md#the-gap) allows 4 ms for the queues of news that has to be passed on.

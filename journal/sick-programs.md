@@ -92,3 +92,24 @@ only for a node that has not done well since the frames were blamed. That is the
 | The agent reports the good streak as one of its own | It would also count as proof that the first node has failed, and proof can revoke. |
 
 None of those three was built. The test is unchanged.
+
+## The rules in 0.7.0
+
+### What the controllers and agents do
+
+| What happens | Then |
+|---|---|
+| A stage fails or overruns one frame | A protected chain turns to its fallback, within `gap_us`, until a frame succeeds again. No chain moves. |
+| It does so on every frame of a chain, for 0.4 s | That chain tries another node, and moves if its frames succeed there. If chains of higher priority use the failing copy too, room elsewhere is kept for them until each has had three frames to show whether it needs it. |
+| It does so for all its chains | That copy also gets no new chain for 30 s, or until you restart it. If there is no other copy, its chains stay. |
+| The same frames fail on that other node too, and on a third if one has room within 2 s | The pictures are blamed, and not the nodes. The chain stays, and tries another node every 30 s. A graph that can spare the stage moves once, and then stays. |
+| A copy fails all its chains for 0.9 s, on frames that succeed elsewhere | It counts as dead, for those 30 s. |
+| A chain's frames take over 1 ms longer than declared, twice with fewer than eight sound calls between | They go early only alone, and only where their real time is free. One call alone clears the other chains of their batch. |
+| They do so a third time, and that is more than their booking has to spare or makes another chain miss its own | They lose their slots too. Those that find no free room are withheld, and their sinks hear `overran`. One gets its slots after 0.1 s, and then ever more rarely, up to 100 times its overrun or 30 s. A call in time ends the wait, and so does a restart. Nothing is withheld if all chains there are slow, or the others have had no frame for 10 s. |
+| One of a copy's processes dies, and the rest cannot take all turns | A chain that goes without tries another node. If it is still there after 1.3 s, a lower priority gives way: its sinks hear `failed` for the turns that are in the way, and it tries another node in turn. That ends when the process is back, and pauses once the higher priority has had no frame for 2 s. |
+| A stage dies, or is a second overdue | It is repaired like a failed node. A chain with no other place 0.9 s after its last answer is revoked, and returns when the program does. |
+| It is in a crash loop: twice it has died within a second of attaching | Its chains leave if they can, and it gets no new one until it has stayed up for 5 s. |
+| A source or a stage fails every frame for 0.4 s, and no sink gets a result | The chain keeps its grant. It is `admitted`, with the reason `failing`, until a result comes. |
+| A source or a sink dies, or is a second behind | The chain keeps its place, but is only `admitted`. A graph stays `running` while some sink gets results. |
+
+`status` names a stage that has died for a day, if any chain could use it on that node. That ends sooner if you cordon the node, or leave it out of the stages' `on`.

@@ -64,3 +64,10 @@ It hands each result on unchanged, and its node is the only witness that the led
 The node of a timed spec is a witness only from shortly before its time. The sink's own host is none after the last frame of a spec that has been replaced.
 
 A turn's `params` come from the spec of its own grant, so they take no room on a link. The time at which a picture was taken is a part of each parcel's head.
+
+### A larger `state_bytes`
+
+An abort must find a state that fits the old spec. So until the change is committed, a turn that keeps more than the old `state_bytes` fails, and the sink hears `too_large`.
+That does not apply if the old spec was failing, or if the chain's first result commits the change. It does so for a chain that is changed by itself, has state only in its last stage,
+and has one sink, whose `out_bytes` stay as they are. The chain must have no standby and no `min_inputs`.
+Otherwise raise `state_bytes` first, and use the room in a later change.

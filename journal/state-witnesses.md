@@ -37,3 +37,11 @@ A node's last state may be one whose result never arrived. Nobody can know, so i
 
 A keeper waits up to 2 s for a silent witness, and the chain gives no result meanwhile. That takes a second failure. The simulation allows those cycles, and only then.
 [N1330](bugs/n1330-the-other-turns-state.md) has what the keeper does when rule 3 is not enough.
+
+## The rules in 0.7.0
+
+### Chains of release 0.5.0
+
+A chain that release 0.5.0 has admitted so gets its copy after the upgrade, in a change by the author `cluster`. That loses no frame, and the state goes on.
+It waits until the chain runs, has had real frames, and is in no open or timed change. Its trial lasts until the next real frame. If the copy does not fit, the cluster tries again every minute, and ten minutes after a change has failed.
+Until then the chain runs as it is, `status` names it as `without_state_copy`, and it loses its state with that machine. Once it has the copy, a spec that is impossible with one needs `--interrupt`.

@@ -22,3 +22,11 @@ Another copy's `lost` is no sign of a successor. Otherwise a spare whose agent i
 The agent now also gives each result [a lease](sink-leases.md), which settles what the counter cannot show.
 
 **What is left.** OPC UA has no conditional write. So a copy that stalls between its read and its write, or a gateway that holds a request, can still come after a successor while [its session lasts](bugs/n1891-old-count-arrives-late.md). No claim is made if the result has no time to spare, or if the server is so slow that the wait could not be made up. With claims, 25 ms for a request and a drain every 3 s, the PLC got only 315 of 365 results.
+
+## The rules in 0.7.0
+
+If the PLC has several hosts, a spare copy writes nothing until it gets the chain. Before its first write it lets the former copy finish, and the PLC read that, and then leaves zeros and `no_grant` with no count, as a sign for a former copy that has stalled. That takes about 80 ms and 15 requests' time, or longer while the former copy writes. It leaves the sign out if the deadline is near, or if a request takes about a quarter of a period.
+A copy leaves out the results that it still has once its agent says that another host may have begun, or it sees another copy move the counter.
+
+A write that the PLC has not acknowledged is given up after 300 ms, or after 120 ms if another host may have begun. The program then connects anew, with a try every 100 ms, and reads the counter first. If it finds that count with its own values, the count is its own.
+It cannot take back a write that a TCP gateway holds, or one in the middle of which it has stalled. So it asks for a session that ends after 0.5 s without a request, and the server then refuses that write. If the server grants a longer one, or a drain hands over sooner, the write can follow the successor's and move the counter back.
