@@ -15,3 +15,12 @@ It used to be whichever spoke next.
 A certificate may have two sessions for each node that it names, and two more. A further one ends the oldest.
 
 **Not bounded:** the sessions of a cluster without certificates. Any agent's `traffic` still sets the share of chains for which lost cycles are presumed.
+
+## The rules in 0.7.0
+
+An agent's frame may have 128 MiB. Once decoded, its counts or timings may take 256 MiB, a greeting or a heartbeat 32 MiB, its misses or a testimony 8 MiB, its relayed reports 64 KiB, and any other message 4 KiB
+(`protocol/agent_input.h`). A controller hangs up on an agent that passes these, and ignores what one says of another's nodes (`feed/own_word.h`).
+A certificate may have two connections to a controller for each of its nodes, and two more. A further one ends the oldest.
+
+A message between processes that is longer than 64 MiB goes in parts, and an agent stays with a controller while such a message comes in.
+No listener accepts a connection into the last 16 to 64 descriptors, which are left for the store.

@@ -36,3 +36,21 @@ loss. The tests replace `pread`; no real bad sector was tried.
 
   The noise is far above the difference. On a quiet machine it had saved 19 µs. Between machines it would save a round trip, which
   was not measured, and it did nothing for the five controllers that we advise.
+
+## The rules in 0.7.0
+
+| Found at the start | Taken as |
+|---|---|
+| A bad last record, past the mark | A write torn by a crash. Nobody was told of it, so it is dropped. |
+| A bad record that the snapshot covers | Harmless. It is logged, and the files are rewritten. |
+| Any other bad record, a short or missing file, a bad snapshot, a block that cannot be read | Damage. What precedes it is kept, and peers supply the rest. |
+| Damage at a lone controller | An error. Nothing is changed; restore a backup or run `recover`. |
+| A later format | An error. |
+
+A damaged member remembers that it is, across restarts, until it has caught up. A full disk or a failed sync stops the
+controller, and the write is never confirmed. After a failed sync Linux still serves the lost bytes from its cache, so every
+start copies the last log file and syncs the copy. That takes up to 16 MiB of free space, or more after a large entry.
+
+The store assumes that a sync is honest, and that rewriting a sector does not harm the bytes in it that stay the same.
+The mark is not synced itself. So if the last record decays, and power was lost before the mark reached the disk, it is
+taken for a torn one. Peers cover that case; a lone controller loses the record.

@@ -30,3 +30,10 @@ changes nothing claims its key too, or a late copy could undo someone's later ch
 
 What remains: a repeated plant change reports the differences that it made this time, which are none, and not those of
 its first attempt. The ledger keeps a decision's outcome, not its plant.
+
+## The rules in 0.7.0
+
+Bad input uses up no key. The exception is input that an earlier plant may have accepted: it names parts that have been removed, fits a former `cycle_us`, or is a plant that does not go with the running one.
+A retry is recognised through three changes of `cycle_us`.
+A retry with `wait=running` whose spec has been replaced gets the last status of that spec. If that is [no longer kept](../docs/api.md#limits), or release 0.4.0
+replaced it, the answer has the status of the decision and `"outdated": true`.

@@ -19,7 +19,7 @@ which means that its paths work and no change of it moves on. Otherwise it is *e
 
 ## The rules in 0.7.0
 
-| In | Then |
+| A check fails in | Then |
 |---|---|
 | A request's plan | The request gets `internal_error`. The planner is loaded anew, and its other jobs are planned again. |
 | A round of repairs | Its chains are tried one by one. One that fails alone rests, or is revoked with that reason if this was its last chance. |

@@ -73,3 +73,13 @@ and [N581](bugs/n581-stuck-decider.md).
 
 I expected followers to get much cheaper, since they no longer settle anything. They did not. By the profile most of their time goes to cache misses in the
 bookings and the statuses, and replaying has those too.
+
+## The rules in 0.7.0
+
+| What changed | How it is stored |
+|---|---|
+| A chain's status | Only the fields that differ from its last one (`base/difference.h`). A new spec or grant is stored once in an entry. |
+| Changes, entries of the history, ended duties, a key and its answer | Whole. |
+| A part's health, an agent's address or key | The new row. |
+| Tokens, programs, nominations and the other small tables | Their difference. |
+| The plant | The nodes, links and probes that differ. Release 0.6.0 has stored the whole layout. |

@@ -36,7 +36,7 @@ The probes are chosen from the plant alone (`model/probes.h`), and the ledger st
 If any way between two agents passes one part and avoids another, then so does a probe. So each part has its own
 pattern of silence, as far as the cabling allows. The agents on a switch watch each other in a circle, and each server also has a witness in another zone.
 
-**An agent's node** is judged by the three rules above, with its ways in place of its links. **Links and passive switches** are judged by these steps (`health/judge_passive.cpp`):
+**An agent's node** is judged by [the usual three rules](../docs/internals/failures.md#how-the-leader-judges), with its ways in place of its links. **Links and passive switches** are judged by these steps (`health/judge_passive.cpp`):
 
 1. A part is *cleared* if any way over it works. So no chain whose own way works is displaced.
 2. A way is *broken* if both its agents report it silent. Only such a way is evidence against its parts, so a dead host condemns no switch.

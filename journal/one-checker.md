@@ -106,3 +106,9 @@ the rest of promise 8 and 35 more tests came in.
 | A lost real frame, where each hop allows 25 ms | An agent's or a program's stall of 15 ms |
 | A gap that passes `gap_us` by n periods | A stall of over n − 1 periods |
 | A late repair, verdict or timed change | Stalls as long as the excess, also of a controller, its disk or the recorder |
+
+### What the demo checks
+
+It books every revision again from the event stream, and compares all controllers' streams and last ledgers with the answers
+that clients got. It asks for chains that are too large, on a node with a wrong clock and with no quorum, and expects no grant. It holds each
+sink's gap against the two seconds, and crashes a node under protected chains while all controllers are stopped.

@@ -83,7 +83,7 @@ The gain is the 30% between the builds. Beside twelve busy cores, where polling 
 
 ### Races and refusals
 
-If another plan took the room first, the request has *lost a race* and goes back to step 1. Controllers prefer different nodes
+If another plan took the room first, the request has *lost a race* and is planned again. Controllers prefer different nodes
 when they are busy, so few do. After three losses a request tries a random phase, where nobody else is looking. When a large
 changeover loses, all controllers hold back the plans that touch its links and nodes until it is decided.
 

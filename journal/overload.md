@@ -158,7 +158,7 @@ This helps only where the queue is the host's own and heeds the priority, as `pf
 
 ## The rules in 0.7.0
 
-Requests wait for step 1 in `admission/queue`, which measures how fast they get their turn. Puts and retires have a line each, and a new one
+Requests wait for their planner in `admission/queue`, which measures how fast they get their turn. Puts and retires have a line each, and a new one
 gets 429 at once if it would wait more than half a second at its line's pace. After each round the API learns how many puts still fit, and turns
 the rest away unparsed. The steps of a changeover are never shed, since they come through a window of their own. A put whose client has gone is dropped at its turn.
 

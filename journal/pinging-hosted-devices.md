@@ -43,3 +43,5 @@ A device with an address that has never been watched, and has answered no host f
 A device's programs on a host that has `failed` count as gone once that failure's two seconds are over.
 
 If a device is not watched, its stretch is silent when it passes a silent part, or all the doubted parts of one failure. If it passes only some of those, its chain leaves if it can, and is never revoked for that.
+
+While every knock is answered, lost pings do not make the stretch `degraded`. After a restart, an agent with a `--data-dir` misses a device that it has watched before, if that does not answer within 2 s.
