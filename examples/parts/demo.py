@@ -60,7 +60,8 @@ def play(folder: Path, cleanup: contextlib.ExitStack) -> list[tuple[bool, str]]:
     hollowmere("up", HERE / "plant.yaml")
     cleanup.callback(hollowmere, "down")
     has_started = subprocess.run([HERE / "start.sh"]).returncode == 0
-    cleanup.callback(subprocess.run, ["kill", *(folder / "programs.pids").read_text().split()])
+    programs = (folder / "programs.pids").read_text().split()
+    cleanup.callback(lambda: subprocess.run(["kill", *programs]))
     if not has_started:
         sys.exit((folder / "programs.log").read_text())
     hollowmere("apply", "-f", HERE / "chain.yaml", "--timeout", "60s")
