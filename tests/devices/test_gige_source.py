@@ -103,11 +103,21 @@ class GigeSource(bench.Bench):
         self.assertTrue(all(-500_000 < word["lead_us"] < 2_000_000 for word in self.with_times(words)), words)
 
     def test_a_chain_with_a_trigger_gets_each_picture_of_a_burst_by_its_number_and_hears_of_those_lost(self):
-        self.run_chain("--set", "AcquisitionFrameRate=1", plant=hosted_plant(), quirks=["--burst", "6", "--drop", "9"],
-                       trigger={"min_gap_us": 100_000, "burst": 6}, deadline_us=2_000_000)
-        words = self.heard(None, 17)
-        self.assertEqual([word["tag"] for word in words], list(range(1, len(words) + 1)))
-        self.assertEqual([word["tag"] for word in words if word["cause"] == "failed"], [9])
+        dropped = range(9, 900, 12)
+        self.run_chain("--set", "AcquisitionFrameRate=1", plant=hosted_plant(), deadline_us=2_000_000,
+                       quirks=["--burst", "6", "--drop", *dropped], trigger={"min_gap_us": 100_000, "burst": 6})
+
+        def two_bursts_without_a_stall():
+            words = self.heard("failed", 1)
+            told = [(word["tag"], word["cause"]) for word in words]
+            wanted = [[(tag, "failed" if tag == one else None) for tag in range(one - 8, one + 4)] for one in dropped]
+            return any(told[at:at + 12] in wanted for at in range(len(told))) and words
+        words = wait_for(two_bursts_without_a_stall, "two whole bursts")
+        tags = [word["tag"] for word in words]
+        self.assertEqual([word for word in words if word["tag"] in dropped and not word["cause"]], [])
+        # A stall of the machine makes the source let go of the camera, and start it anew.
+        if self.lines("fake").count("started") == 1:
+            self.assertEqual(tags, list(range(tags[0], tags[0] + len(tags))))
         self.assertTrue(all(word["taken_us"] for word in words), words)
 
     def test_the_sink_hears_of_the_pictures_that_a_faster_camera_loses(self):

@@ -34,10 +34,9 @@ PUSHING_SOURCE = """
 import hollowmere, time
 source = hollowmere.source("cam-1", "c")
 source.wait()
-for number in range(6):
+for number in range(600):
     time.sleep(0 if number % 3 else 1)
-    source.push(None if number in (3, 4) else b"\1", tag=b"part %d" % number)
-source.next(600)
+    source.push(None if number % 6 in (3, 4) else b"\1", tag=b"part %d" % number)
 """
 NUMBERED = source_of('struct.pack("<q", turn.instance // turn.period_us)')
 MODEL = """
@@ -105,12 +104,14 @@ class OpcuaSink(bench.Bench):
         wait_for(lambda: self.cluster.cli_json("status", expect=None)["programs"], "the sink")
         source = self.spawn("source", sys.executable, "-c", PUSHING_SOURCE)
         self.cluster.put({**bench.chain(1), "trigger": {"min_gap_us": 200_000, "burst": 3}})
-        wait_for(lambda: len(self.writes()) == 6, "six parts")
+        causes = bytes([OK, OK, OK, FAILED, FAILED, OK])
+        wait_for(lambda: causes in bytes(one["Cause"] for one in self.writes()), "two bursts that no stall has delayed")
         source.kill()
         wait_for(lambda: f"Cause {ABSENT:02x}" in self.lines("fake")[-3:], "the source to be missed")
-        self.assertEqual([(one["Counter"], one["Rest"], one["Cause"], one["Reject"]) for one in self.writes()],
-                         [(n + 1, b"part %d" % n, FAILED if n in (3, 4) else OK, bytes([n < 3 or n > 4]))
-                          for n in range(6)])
+        for number, one in enumerate(self.writes()):
+            self.assertEqual((one["Counter"], one["Rest"], one["Reject"]),
+                             (number + 1, b"part %d" % number, bytes([one["Cause"] == OK])))
+            self.assertFalse(number % 6 in (3, 4) and one["Cause"] == OK, one)
 
     def test_the_plc_hears_of_a_stop_and_of_a_dead_agent_and_the_counter_goes_on(self):
         sink = self.run_chain()

@@ -26,7 +26,7 @@ for turn in hollowmere.source("cam-1", "c"):
 STAGE = """
 import hollowmere, os, time
 for turn in hollowmere.stage("edge-1", "surface"):
-    for name, late_s in (("slow", 0.1), ("tardy", 0.01)):
+    for name, late_s in (("slow", 0.13), ("tardy", 0.01)):
         if os.path.exists(name):
             os.remove(name)
             print(turn.instance, flush=True)
@@ -173,8 +173,8 @@ class Misses(Line):
         explained = wait_for(saved, "a frame that is saved")
         self.assertNotIn("unmeasured", explained["grants"][0])
         self.assertRegex(self.cluster.cli("explain", "c").stdout, r"Saved late: .* behind the booking on edge-1")
-        self.assertRegex(self.cluster.request("GET", "/metrics").body.decode(),
-                         r'\nhollowmere_chain_saved_late_total{chain="c"} [1-9]')
+        wait_for(lambda: re.search(r'\nhollowmere_chain_saved_late_total{chain="c"} [1-9]',
+                                   self.cluster.request("GET", "/metrics").body.decode()), "the metric")
 
     def test_real_frames_are_proven_of_no_plant_that_declares_no_jitter(self):
         bare = plant(False)

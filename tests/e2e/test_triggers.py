@@ -37,9 +37,11 @@ int main(void) {
   puts(hm_uptake_text(hm_push(&source, "a", 1, 0, "a", 1, "3")));
   puts(hm_uptake_text(hm_push(&source, "a", 1, INT64_MAX / 2, "a", 1, NULL)));
   puts(hm_uptake_text(hm_push(&source, large, sizeof large, 0, "a", 1, NULL)));
-  while (hm_push(&source, NULL, 0, 0, "none", 4, NULL) == HM_NOT_RUNNING) usleep(100000);
   fflush(stdout);
-  for (int left = 600; left > 0; --left, usleep(200000)) hm_push(&source, "good", 4, 0, "good", 4, "2");
+  for (int left = 600; left > 0; --left, usleep(200000)) {
+    if (left % 5 == 0) hm_push(&source, NULL, 0, 0, "none", 4, NULL);
+    else hm_push(&source, "good", 4, 0, "good", 4, "2");
+  }
 }
 """
 C_SINK = r"""
@@ -97,6 +99,7 @@ class Programs(harness.TestCase):
         sink.start()
         self.addCleanup(sink.join)
         self.addCleanup(is_over.set)
+        wait_for(lambda: "sink" in [one["role"] for one in self.cluster.get("/v1/cluster")["programs"]], "the sink")
         self.cluster.put(chain(**fields))
         self.cluster.wait_state("c", "running")
         self.assertTrue(self.source.wait(harness.PATIENCE_S))
@@ -188,7 +191,7 @@ class Programs(harness.TestCase):
             source = self.spawn(self.folder / "source", stdout=output)
         self.cluster.put(chain())
         wait_for(lambda: 'good ok 1 ["good", {"gain": 2}]' in lines("sink"), "a result")
-        self.assertIn("none failed 1 ", lines("sink"))
+        wait_for(lambda: "none failed 1 " in lines("sink"), "a part without a picture")
         for line, words in zip(lines("source"), ["longer than 64", "no such recipe", "clock", "larger"], strict=True):
             self.assertIn(words, line)
         source.kill()
