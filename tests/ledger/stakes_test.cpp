@@ -58,6 +58,19 @@ TEST_F(Stakes, FollowAWitnessThatThePlantGains) {
   expect_alike(true);
 }
 
+// N2600
+TEST_F(Stakes, FollowTheEndsOfAChainThatHasNoGrantLeft) {
+  const NodeIndex source = ledger.find("c")->spec->source;
+  set(kSwitch, Condition::healthy);
+  set(source, Condition::failed);
+  ASSERT_TRUE(ledger.find("c")->grants.empty());
+  expect_alike(false);
+  set(source, Condition::healthy);
+  expect_alike(true);
+  set(source, Condition::failed);
+  expect_alike(false);
+}
+
 // One chain has lost kEdgeA, and has a repair on kEdgeB.
 class StakeOfARepair : public LedgerTest {
  protected:

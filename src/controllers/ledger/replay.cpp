@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "ledger/effects.h"
+#include "ledger/failures/distant_stakes.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -22,12 +23,11 @@ bool holds(const Chain* chain, const Holding& holding) {
 Outcome Ledger::replay(const Effects& effects) {
   const Revision before = tables_.revision;
   const Bookkeeping& books = effects.books;
-  const auto changes_a_witness = [&](const Row<Health>& row) {
-    return row.value.condition == Condition::unreachable ||
-           tables_.health[row.position].condition == Condition::unreachable;
+  const auto reaches_far = [&](const Row<Health>& row) {
+    return bears_on_distant_stakes(tables_, row.position, row.value.condition);
   };
   const bool concerns_all =
-      effects.rare && (effects.rare->changes_plant() || std::ranges::any_of(effects.rare->health, changes_a_witness));
+      effects.rare && (effects.rare->changes_plant() || std::ranges::any_of(effects.rare->health, reaches_far));
   if (effects.rare) replay_rare(*effects.rare);
   replay_statuses(effects);
   contention_.lapse(tables_);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/failures/distant_stakes.h"
 #include "ledger/failures/hit.h"
 #include "ledger/failures/programs.h"
 #include "ledger/failures/ways_around.h"
@@ -73,11 +74,10 @@ Outcome Ledger::run(const SetHealth& set) {
   }
   chronicle().record_verdicts(set);
   std::vector<PartIndex> changed;
-  bool changes_a_witness = false;
+  bool concerns_all = false;
   for (const SetHealth::Verdict& verdict : set.verdicts) {
     if (!plant().has_part(verdict.part) || tables_.health[verdict.part].condition == verdict.condition) continue;
-    changes_a_witness |=
-        verdict.condition == Condition::unreachable || tables_.health[verdict.part].condition == Condition::unreachable;
+    concerns_all |= bears_on_distant_stakes(tables_, verdict.part, verdict.condition);
     tables_.set_health(verdict.part, {verdict.condition, tables_.health[verdict.part].mode, verdict.since_us});
     if (verdict.condition <= Condition::held) count_opening();
     changed.push_back(verdict.part);
@@ -100,7 +100,7 @@ Outcome Ledger::run(const SetHealth& set) {
   if (!set.programs.empty() || !set.suspects.empty())
     tables_.programs = with_programs(tables_, set.programs, set.suspects);
   resettle(changed);
-  weigh_stakes(changed, changes_a_witness);
+  weigh_stakes(changed, concerns_all);
   return {};
 }
 
