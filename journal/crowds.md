@@ -70,6 +70,7 @@ Two hosted rooms half a second apart, on the busy machine and seed 9101, settled
 ## What stands in the way
 
 - **The fixed end is not rare where the searches do not fit into it.** On the full plant and in `halls-90` it revokes hundreds of chains that have room, most of them of low priority and never searched. A few of priorities 7 and 8 go too, since their solve has no time.
+  A starved leader is worse: with a load of 70 on 24 cores, `halls-67` lost 6,465 chains that all had room.
   The full plant's pass needs over 9 core-seconds. Of those, 63% go into trying the old phase, in which the router walks the whole campus for a seat.
 - **Plans made ahead are not built,** and those two cases and the aim of 0.4 s show that they are needed. They would cost one pass for each room, which is 2 to 3 core-seconds, on each controller that may lead. A task can already bring a draft, which is kept if it fits.
 - **The ledger takes 0.4 ms for each repair across passive switches,** so a room's entries alone need 0.4 s of the decider.
@@ -89,7 +90,8 @@ The links of a dead node are reported one by one, so the first round is proposed
 
 ### Crowds
 
-More than 64 chains without a working grant are a **crowd**, for two seconds. A graph counts as several. [The journal](crowds.md) has the measurements behind these rules.
+The first three rules hold when more than 64 chains lack a working grant, where a graph counts as several. The others hold for a **crowd**, which is more than 512 chains, for two seconds.
+At first all held from 64 on. That weakened the promise about room that opens, for failures that had time to keep it, so it was taken back. `room` and `works` above were measured before that.
 
 | In a crowd | Because |
 |---|---|

@@ -11,7 +11,7 @@
 namespace hollowmere::repair {
 namespace {
 
-constexpr Sizes kNoCrowd{.few = SIZE_MAX};
+constexpr Sizes kNoCrowd{.crowd_above = SIZE_MAX};
 
 // Three of the eight areas of a nearly full steelworks lose their edge nodes.
 class LargeFailure : public ::testing::Test {
@@ -180,7 +180,7 @@ TEST_F(LargeFailure, OnlyInACrowdDoRevocationsStandThoughAChainHasRetiredMeanwhi
     ASSERT_TRUE(leader.plan());
     retire_one_that_runs(leader);
     leader.commit();
-    EXPECT_EQ(in_state(State::revoked).empty(), sizes.few == SIZE_MAX);
+    EXPECT_EQ(in_state(State::revoked).empty(), sizes.crowd_above == SIZE_MAX);
   }
 }
 

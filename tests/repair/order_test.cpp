@@ -321,7 +321,7 @@ TEST_F(Order, AChainGetsTheRoomOfOneThatTheSameRoundRevokes) {
 TEST_F(Order, InACrowdAChainGetsRoomThatOpensWhileItIsPlanned) {
   run(spec_of("out", {kEdgeA, kEdgeC}));
   run(spec_of("brief", {kEdgeC}));
-  Leader hurried(ledger, 1, {.few = 0});
+  Leader hurried(ledger, 1, {.few = 0, .crowd_above = 0});
   hurried.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::failed, ledger.tables().time_us}}}});
   hurried.pass(10 * kMillisecond);
   ASSERT_TRUE(hurried.plan());

@@ -1,4 +1,4 @@
-// A crowd's pass through the free room, on all threads at once.
+// The pass of many chains through the free room, on all threads at once.
 //
 // Each thread takes the next chain, and searches on a planner of its own. Places count once they are on a common list,
 // which every thread books before each search. So a search misses only the few that end while it runs, and no thread

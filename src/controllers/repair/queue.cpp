@@ -271,7 +271,8 @@ bool Queue::any_awaits_a_pass() const {
 }
 
 void Queue::note_crowd(const ledger::Ledger& ledger) {
-  if (are_many(ledger, 0)) crowd_until_us_ = ledger.tables().time_us + micros(timers::kPromise);
+  const auto out = std::ranges::distance(due_.begin(), due_.lower_bound({Class::carried, INT32_MIN, 0, ""}));
+  if (std::cmp_greater(out, sizes_.crowd_above)) crowd_until_us_ = ledger.tables().time_us + micros(timers::kPromise);
 }
 
 void Queue::rest(const std::string& id, HostTime until) {
@@ -389,10 +390,12 @@ Round::Options Queue::options_for(const ledger::Ledger& ledger, Class rank) cons
   options.is_crowd = rank <= Class::carried && tables.time_us < crowd_until_us_;
   // One tight place can close a trunk to all the others. The last few may have it.
   options.leaves_headroom = rank == Class::explanation || are_many(ledger, parked_[0].ids.size());
-  // At the final verdict all have the free room first, since a solve takes long for each that it places. But the
+  // At the final verdict a crowd has the free room first, since a solve takes long for each that it places. But the
   // highest priorities do not wait for the last pass.
-  if (options.is_crowd &&
-      (rank != Class::last_chance || (any_awaits_a_pass() && (!had_a_pass_ || first.awaits_a_pass())))) {
+  const bool is_pass = rank == Class::last_chance
+                           ? options.is_crowd && any_awaits_a_pass() && (!had_a_pass_ || first.awaits_a_pass())
+                           : options.is_crowd || (rank <= Class::carried && are_many(ledger, 0));
+  if (is_pass) {
     options.kind = Round::Kind::pass;
     return options;
   }

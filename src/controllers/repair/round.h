@@ -67,7 +67,7 @@ struct HitChain {
 
 // The planning for some chains, in the order of their turns. It is one of two kinds.
 //
-// A *pass* (pass.cpp) gives a crowd free room, on all threads, and its places are proposed while it goes on.
+// A *pass* (pass.cpp) gives many chains free room, on all threads, and its places are proposed while it goes on.
 // A *solve* (solve.cpp) keeps strictly to the order, on one thread, and gives one command. At a final verdict, the
 // chains that the failure has hit and that have a repair take part in it too. Where many are expected to find no place,
 // all threads first *sift* the chains: each is searched as if it were alone, since a "no" collides with nothing.

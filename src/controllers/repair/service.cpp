@@ -91,7 +91,8 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
   if (const HostTime at = queue_.keep_time(ledger, now, leading); at != host_time(kNever))
     wake_at(at > now ? at : at + kWindUpWithin);
   if (run_ && run_->is_early) wake_at(gathered);
-  if (run_ && run_->round->is_for_a_crowd() && !run_->is_planned) wake_at(now + kProposeEvery);
+  if (run_ && (run_->round->is_pass() || run_->round->is_for_a_crowd()) && !run_->is_planned)
+    wake_at(now + kProposeEvery);
 }
 
 void Service::start(const std::shared_ptr<Round>& round) {
