@@ -3,6 +3,7 @@
 Each file has one design decision: the problem, the options that were tried with their numbers, and what failed. The files are not kept up to
 date, so [the manual](../README.md#documentation) has the last word on what the product does today. A page that a later one supersedes says so at its top.
 "The contract" in these pages is what the manual has as [the promises](../docs/promises.md) and [the rules of grants](../docs/model.md).
+A section named "The rules in 0.7.0" has the details of a design as that release built it, which the manual only sums up.
 
 Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found it, how it showed, its cause, its fix and its test.
 [Known issues](../docs/known-issues.md) lists the bugs that are open, and [open-problems](open-problems.md) what is missed or not built.
