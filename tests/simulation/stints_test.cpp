@@ -148,6 +148,30 @@ TEST_P(Stints, ACancelJustBeforeTheInstantLosesNothing) {
   }
 }
 
+// The stall is too short to be a fault, but lasts beyond the next host's first turn.
+TEST(StallAtAHandover, N2610TheCameraHasEachTurnInOrder) {
+  for (Micros before_us = 25 * kMillisecond; before_us <= 50 * kMillisecond; before_us += 5 * kMillisecond) {
+    SCOPED_TRACE(before_us);
+    TwoHosts plant(true);
+    plant.start();
+    plant.set_mode(plant.former, Mode::draining);
+    const auto cameras_handover_us = [&] {
+      Micros at_us = 0;
+      for (const Stint& stint : plant.status("c")->stints) {
+        if (stint.end.is_source && stint.host != plant.former) at_us = stint.from_us;
+      }
+      return at_us;
+    };
+    ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return cameras_handover_us() != 0; }));
+    plant.run(cameras_handover_us() - before_us - plant.record.tables().time_us);
+    plant.breakdowns.inflict(TwoHosts::Kind::pause, plant.former);
+    plant.run(32 * kMillisecond);
+    plant.breakdowns.heal();
+    plant.run(kSecond);
+    EXPECT_THAT(plant.jumps_in(plant.sent()), ::testing::IsEmpty());
+  }
+}
+
 // What the PLC hears after that agent has lost the controllers, just as they name the instant of a drain.
 Script::Words drain_unheard_by(bool is_the_cameras_host) {
   TwoHosts plant(false);

@@ -8,6 +8,8 @@ namespace {
 
 // So that a sleep is not taken for a stall.
 constexpr Micros kLookEvery = micros(timers::kTimeToHear - timers::kUnsureAfter);
+// For so long after its window an instance may still be served.
+constexpr Micros kGrace = micros(timers::kLeastPatience);
 
 }  // namespace
 
@@ -122,9 +124,20 @@ bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instanc
   if (!reached_.serve(instance, end.is_source, now_)) return false;
   if (pact_.empty()) return true;
   const std::optional<Window> window = window_of(chain, end, instance.name_us);
+  if (!window) return false;
+  const HostPact::Key key(chain, end);
   const bool has_stalled = now_.local < unsure_until_local_ || silent_devices_.contains(end.device);
-  const Micros grace_us = micros(has_stalled ? timers::kTickSlack : timers::kLeastPatience);
-  return window && now_.plant - grace_us <= window->until_us && pact_.serve({chain, end}, instance, now_);
+  const bool has_grace = !has_stalled && (!end.is_source || now_.local < pact_.awaited_until(key, now_));
+  const Micros grace_us = has_grace ? kGrace : micros(timers::kTickSlack);
+  const bool is_served = now_.plant - grace_us <= window->until_us && pact_.serve(key, instance, now_);
+  if (end.is_source) {
+    // A turn cannot be taken back, so the last ones have that grace only if the next host has been asked to wait.
+    const Micros cycle_us = instance.end_us - instance.start_us;
+    const bool has_last_turns = window->until_us <= now_.plant + 2 * cycle_us + kGrace &&
+                                window_of(chain, end, instance.name_us + cycle_us).has_value();
+    pact_.note_backlog(key, is_served && has_last_turns ? window->until_us + kGrace : 0);
+  }
+  return is_served;
 }
 
 bool Stints::is_hosted(NodeIndex device) const { return std::ranges::binary_search(hosted_devices_, device); }
