@@ -183,7 +183,9 @@ bool Dispatcher::serve_lanes() {
   if (agenda_.has_due()) return false;
   bool has_started = false;
   for (std::vector<Depart> batch; !(batch = lanes_.take_batch(forwarder_.joins())).empty(); has_started = true) {
-    for (Depart& task : batch) run(std::move(task));
+    for (Depart& task : batch) {
+      if (Flow* flow = table_.flow_at_hop(task.held.frame)) depart(*flow, std::move(task));
+    }
     calls_.start_batches(now_);
   }
   return has_started;
@@ -192,6 +194,10 @@ bool Dispatcher::serve_lanes() {
 void Dispatcher::run(Depart task) {
   const Frame frame = task.held.frame;
   Flow* flow = table_.flow_at_hop(frame);
+  // Its grant has got leeway while it waited. Its batch mates now start from the lanes' queue, so it joins them there.
+  if (task.start == Depart::booked && flow != nullptr && flow->legs[frame.hop].seat != nullptr &&
+      !task.message.is_nothing() && leeway_.may_go_late(frame))
+    lanes_.advance(*flow, task);
   if (task.start == Depart::ticket) {
     std::optional<Depart> own = links_.redeem(frame);
     if (!own) own = lanes_.redeem(flow, task);
