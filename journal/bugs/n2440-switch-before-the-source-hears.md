@@ -1,10 +1,13 @@
-# N2440, open: a chain that is changed twice within 0.1 s loses three cycles
+# N2440: a chain that was changed twice within 0.1 s was said to lose three cycles
 
-**Found by** `simulation --seed 270 --controllers 3`, once the judge's rulings took up to 1 ms in the simulation. No part fails in that run, and no verdict concerns the chain.
+**Found by** `simulation --seed 270 --controllers 3 --mix`. No part fails in that run.
 
-**It shows** as three lost cycles at the sink of a simulated chain's second spec, which was in force for only seven.
+**Cause.** A move to another sink was committed before its source had heard of it, since news was held for 60 ms. The duty then stays with the former sink until the source says where it has switched.
+But any further change passed the duty at once, as if the source had switched at the instant that it was told, and the source's word came 1 ms later and was ignored.
+The new sink counted three cycles as lost, for which the source had still served the former one.
 
-**Cause, inferred from the trace.** The change was armed 11 ms before its instant, and committed 10 ms after it. Its source confirmed the order only 60 ms after the arming, which is as long as news is held in a flood.
-Three periods of 20 ms fit into that time, and the new sink's duty had begun.
+**Mend.** A change that is only being prepared has given the sources no order, so the duty goes on waiting for their word. The former grants' room lasts until a late switch too.
 
-It is listed in `tests/simulation/open_seeds.cpp`.
+**What remains.** A further change that is armed, timed or interrupts before that word still passes the duty as told, since a later word may be about either change.
+
+**Test.** `EarlyCommit.N2440AFurtherPutLeavesTheDutyWithTheSinkThatStillGetsTheFrames`.

@@ -298,5 +298,29 @@ TEST_P(Changes, ADrainEndsOnAStoppedLineAndSaysWhatIsUntested) {
   EXPECT_EQ(untested_names(*plant.status("press"), *plant.plant), Words{"old"});
 }
 
+TEST(EarlyCommit, N2440AFurtherPutLeavesTheDutyWithTheSinkThatStillGetsTheFrames) {
+  Script plant;
+  plant.start_model("m", edge_of(0));
+  Spec spec = plant.line("c", "m");
+  spec.deadline_us = 100'000;
+  plant.admit(spec);
+  plant.run(500 * kMillisecond);
+  spec.sink = plc_of(1);
+  plant.record.on_revision.emplace_back([&](const ledger::StatusChange& change) {
+    const Candidate* own = change.after->immediate();
+    if (own != nullptr && own->from_us != 0 && plant.breakdowns.all().empty())
+      plant.breakdowns.inflict(Breakdowns::Kind::cut_management, switch_of(0));
+  });
+  const ChangeId move = plant.put(spec).changes.at(0);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(move) == ChangeState::trial; }));
+  ASSERT_FALSE(plant.commit(move).refusal);
+  spec.stages[0].out_bytes += 1'000;
+  ASSERT_FALSE(plant.put(spec).refusal);
+  EXPECT_EQ(plant.status("c")->duty->sink, plc_of(0));
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_EQ(plant.status("c")->duty->sink, plc_of(1));
+}
+
 }  // namespace
 }  // namespace hollowmere::simulation

@@ -8,7 +8,6 @@ namespace hollowmere::simulation {
 const OpenSeed* find_open_seed(std::string_view run) {
   static const std::vector<OpenSeed> all{
       {"K31", "--seed 72 --controllers 3 --clocks", "plant time has jumped"},
-      {"N2440", "--seed 270 --controllers 3 --mix", "c13 lost cycles on a healthy path"},
   };
   const auto found = std::ranges::find(all, run, &OpenSeed::run);
   return found != all.end() ? &*found : nullptr;

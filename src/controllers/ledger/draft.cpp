@@ -145,7 +145,8 @@ Draft::Held Draft::find_grant(GrantId grant) {
 
 void settle(const Tables& tables, const Chain* before, Draft& chain) {
   note_statefulness(tables, chain);
-  if (has_former_duty(chain, chain.committed) && (has_confirmed(tables, chain) || chain.immediate || chain.timed))
+  if (has_former_duty(chain, chain.committed) &&
+      (has_confirmed(tables, chain) || has_ordered_more(chain) || chain.timed))
     pass_former_duty(*tables.plant, chain, chain.committed);
   if (before != nullptr && before->committed().generation != chain.committed.generation)
     renew_timed_checklists(tables, chain);

@@ -66,9 +66,9 @@ Outcome Ledger::run(const Confirm& confirm) {
   std::erase_if(chain.unconfirmed, [&](NodeIndex source) { return std::ranges::count(confirm.sources, source) > 0; });
   if (chain.immediate && chain.immediate->from_us != 0 && !chain.immediate->has_switched)
     chain.immediate->switched_us = std::max(chain.immediate->switched_us, confirm.switched_us);
-  if (confirm.switched_us != 0 && !chain.immediate && has_former_duty(chain, chain.committed))
+  if (confirm.switched_us != 0 && !has_ordered_more(chain) && has_former_duty(chain, chain.committed))
     pass_former_duty(*tables_.plant, chain, chain.committed, confirm.switched_us);
-  if (!chain.immediate) drain_until_late_switch(chain.committed, confirm.switched_us);
+  if (!has_ordered_more(chain)) drain_until_late_switch(chain.committed, confirm.switched_us);
   if (chain.interlude && chain.interlude->until_us == confirm.unbroken_until_us) chain.interlude->is_unbroken = true;
   publish(before, std::move(chain));
   return {};

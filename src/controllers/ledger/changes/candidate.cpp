@@ -351,6 +351,12 @@ void align_timed_change(const Tables& tables, Draft& chain) {
     arm(*tables.plant, last, *chain.timed, instant_us);
 }
 
+bool has_ordered_more(const Draft& chain) {
+  const std::optional<Candidate>& next = chain.immediate;
+  return next && (next->state != ChangeState::preparing || next->kind == Candidate::interruption ||
+                  next->from_us != 0 || next->has_switched);
+}
+
 bool is_time_to_switch(const Tables& tables, const Draft& chain) {
   const Candidate& candidate = *chain.immediate;
   return candidate.state == ChangeState::trial && switches(candidate) && !candidate.has_switched &&

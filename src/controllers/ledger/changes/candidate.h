@@ -38,6 +38,8 @@ void follow(const Tables& tables, Draft& chain, const Change& change);
 // Keeps an armed timed change out of the cycles of the spec before it, which another put may have replaced.
 void align_timed_change(const Tables& tables, Draft& chain);
 
+// The immediate change has given the sources orders of its own. Until then, they confirm those of the change before.
+bool has_ordered_more(const Draft& chain);
 // The sources switch by themselves. The ledger follows when they have confirmed, and for a timed change at its instant.
 bool is_time_to_switch(const Tables& tables, const Draft& chain);
 void pass_frames(const Tables& tables, Draft& chain);
