@@ -362,9 +362,6 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
   if (!wish.spec || !wish.spec->attached || !wish.must_be_tried) return;
   const Account& account = accounts_.at(id);
   const Programs::Log& log = programs_.log_of(id);
-  // A triggered chain's trial waits only for the parts that come.
-  const auto is_in_trial = [&](const Programs::Answer& answer) { return answer.at >= wish.asked_at; };
-  if (wish.spec->trigger && std::ranges::none_of(log.answers, is_in_trial)) return;
   const auto require_answer = [&](Role role, NodeIndex node, const std::string& name) {
     const attachment::Program program{role, record_.tables().plant->nodes()[node].id, name};
     const auto passes = [&](const Programs::Answer& answer) {

@@ -87,7 +87,7 @@ void Machine::push(attachment::Push push, Micros age_us) {
   push.taken = host_time(process_.now() - age_us);
   events_.pushes.push_back(push);
   core_.on_programs(std::exchange(events_, {}), process_.now());
-  programs_.parts.note_uptake(push, node_, uptake_);
+  programs_.note_push(push, node_, uptake_);
   run();
 }
 

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "model/hosted.h"
+#include "model/segment.h"
 #include "simulation/script.h"
 
 namespace hollowmere::simulation {
@@ -87,6 +88,7 @@ class PartLine : public Script {
   }
   [[nodiscard]] const Grant& grant() const { return *status(spec.id)->grants.front().grant; }
   [[nodiscard]] NodeIndex stages_node() const { return grant().programs.front().node; }
+  [[nodiscard]] NodeIndex cameras_host() const { return source_host(*plant, grant(), camera_of(0)); }
   void set_mode(NodeIndex node, Mode mode) { ask(controller::Write{{ledger::SetMode{{node_part(node)}, mode}}}); }
 
   Parts& parts = agents.programs.parts;
@@ -204,14 +206,39 @@ TEST(TriggeredCamera, AResultIsHeldUntilItsTimeAfterTheTriggerAndThePathIsToldMe
   EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
 }
 
-TEST(TriggeredCamera, ATrialDoesNotWaitForTheNextPart) {
+TEST(TriggeredCamera, ATrialStaysOpenUntilAPartHasTestedIt) {
   PartLine plant(Wiring::one_host);
   plant.spec.trigger.min_gap_us = kLongestGap;
+  plant.start_model("new", edge_of(1));
   plant.admit(plant.spec);
-  plant.spec.recipes.push_back({"3", "3"});
+  plant.spec.stages[0].program = "new";
   const ChangeId change = plant.put(plant.spec).changes.at(0);
-  plant.run(4 * kSecond);
+  plant.run(70 * kSecond);
+  EXPECT_EQ(plant.state_of(change), ChangeState::trial);
+  plant.trigger();
+  plant.run(kSecond);
+  EXPECT_THAT(plant.causes(), ::testing::ElementsAre(Cause::none));
   EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+}
+
+TEST(TriggeredCamera, NeitherAFirstPutNorADrainWaitsForAPart) {
+  for (const bool is_in_trial : {false, true}) {
+    SCOPED_TRACE(is_in_trial);
+    PartLine plant(Wiring::two_hosts);
+    plant.spec.trigger.min_gap_us = kLongestGap;
+    plant.admit(plant.spec);
+    EXPECT_EQ(plant.status("c")->state, State::running);
+    plant.spec.recipes.push_back({"3", "3"});
+    if (is_in_trial) plant.put(plant.spec);
+    plant.run(3 * kSecond);
+    const NodeIndex host = plant.cameras_host();
+    plant.set_mode(host, Mode::draining);
+    plant.run(5 * kSecond);
+    EXPECT_NE(plant.cameras_host(), host);
+    plant.trigger();
+    plant.run(kSecond);
+    EXPECT_THAT(plant.causes(), ::testing::ElementsAre(Cause::none));
+  }
 }
 
 TEST(TriggeredCamera, AModelThatFailsItsPartsIsTakenBackHoweverFarApartTheyAre) {

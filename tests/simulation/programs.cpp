@@ -107,6 +107,13 @@ bool Programs::was_stopped(const std::string& camera, Micros since) const {
   return found != stopped_until_.end() && found->second > since;
 }
 
+// A frame that an agent takes is a triggered source's answer.
+void Programs::note_push(const attachment::Push& push, NodeIndex agent, attachment::Uptake uptake) {
+  if (push.frame && uptake <= attachment::Uptake::beyond_rate)
+    logs_[push.source.name].answers.push_back({push.source, world_.now()});
+  parts.note_uptake(push, agent, uptake);
+}
+
 void Programs::note_turn(const Program& program, NodeIndex agent, const attachment::Turn& turn, attachment::Cause end) {
   const attachment::Instance& instance = turn.instance;
   Log& log = logs_[instance.chain];

@@ -82,6 +82,7 @@ class Programs {
 
   void note_turn(const attachment::Program& program, NodeIndex agent, const attachment::Turn& turn,
                  attachment::Cause end);
+  void note_push(const attachment::Push& push, NodeIndex agent, attachment::Uptake uptake);
   // Fills in what a source or a stage has made.
   void work(const attachment::Program& program, const attachment::Turn& turn, attachment::Done& done);
   void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result, bool is_late);

@@ -18,7 +18,6 @@ using protocol::HoldingView;
 constexpr Micros kRepeatEvery = 100 * kMillisecond;
 // What a source may take to get its camera back, once that answers pings again.
 constexpr Micros kToReconnect = 500 * kMillisecond;
-constexpr Micros kLongestWaitForParts = 2 * kSecond;
 
 // The path has brought word of the frame, whatever a program has made of it.
 bool is_word_in_time(Fate fate) { return fate >= Fate::absent; }
@@ -174,12 +173,7 @@ std::optional<std::string> ChecklistFacts::failure_of(const HoldingView& holding
 }
 
 bool ChecklistFacts::is_idle(const HoldingView& holding, const Watch& watch, const Record& record, Micros now_local) {
-  Micros since_local = now_local - trial_us(*holding.spec);
-  // Such a trial ends when it is idle. So it waits a little for parts, and for good once one of them has done badly.
-  if (const Trigger& trigger = holding.spec->trigger; trigger && holding.is_candidate) {
-    if (record.bad_answers > 0) return false;
-    since_local -= std::min(kBadAnswersToFail * trigger.min_gap_us, kLongestWaitForParts);
-  }
+  const Micros since_local = now_local - trial_us(*holding.spec);
   if (std::max(record.busy_local, watch.sending_from_local) > since_local) return false;
   if (record.check.kind != Check::arrival || is_without(holding, record.node)) return true;
   // A line that stops must not be handed to a grant whose frames have failed where another grant's did not.

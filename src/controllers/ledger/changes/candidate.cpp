@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "analysis/service.h"
-#include "ledger/changes/checks.h"
 #include "ledger/grants/duty.h"
 #include "ledger/grants/lifecycle.h"
 #include "ledger/grants/orders.h"
@@ -391,12 +390,7 @@ void pass_frames(const Tables& tables, Draft& chain) {
 void note_progress(const Tables& tables, const Draft& chain, Candidate& candidate) {
   const Version& old = chain.committed;
   const auto has_passed = [](const Version& one) {
-    const auto is_done = [&](const Holding& holding) {
-      return holding.generation != one.generation || holding.phase == Phase::draining ||
-             may_run(holding.checklist, *one.spec, true);
-    };
-    return one.has_run && one.state != State::displaced &&
-           (untested_of(one) == 0 || (one.spec->trigger && std::ranges::all_of(one.grants, is_done)));
+    return one.has_run && one.state != State::displaced && untested_of(one) == 0;
   };
   bool is_ready = candidate.at || !switches(candidate) || !has_deaf_source(tables, old);
   bool is_proven = switches(candidate) ? candidate.has_switched : candidate.kind == Candidate::edit || has_passed(old);

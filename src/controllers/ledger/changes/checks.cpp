@@ -210,9 +210,7 @@ bool has_result(const Version& version) {
   });
 }
 
-bool may_run(const Checklist& checklist, const Spec& spec, bool is_candidate) {
-  // The next part may be an hour away.
-  if (is_candidate && spec.trigger) return checklist.is_settled() && checklist.failed == 0;
+bool may_run(const Checklist& checklist, bool is_candidate) {
   if (is_candidate || !checklist.is_settled()) return checklist.untested == 0;
   // One camera's or display's program must not keep a graph's other sinks from being served.
   return (checklist.failed & (all_checks(Check::stage) | all_checks(Check::arrival))) == 0 &&

@@ -22,7 +22,7 @@ bool has_result(const Version& version);
 
 // Whether a version with this checklist may say `running` for the first time. A candidate must have passed all of it.
 // A new chain replaces nothing, so it waits for no frame that is not coming.
-bool may_run(const Checklist& checklist, const Spec& spec, bool is_candidate);
+bool may_run(const Checklist& checklist, bool is_candidate);
 
 // Whether a grant with this checklist may take the place of another of its version that still delivers. It waits for
 // no frame that is not coming. If `must_prove`, it is wanted only in the hope that its programs do better.

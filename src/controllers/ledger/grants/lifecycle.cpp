@@ -290,9 +290,7 @@ std::vector<NodeIndex> unrestored_nodes(const Tables& tables, const Roster& rost
 
 // Whether it can say `running` for the first time since it got the frames.
 bool begins_to_run(const Version& version, const Roster& roster, bool is_confirmed) {
-  const auto has_passed = [&](const Ranked& kept) {
-    return may_run(kept.holding->checklist, *version.spec, version.is_candidate);
-  };
+  const auto has_passed = [&](const Ranked& kept) { return may_run(kept.holding->checklist, version.is_candidate); };
   return version.has_frames && !version.is_held && is_confirmed && (version.is_candidate || !is_idle(version)) &&
          roster.complete() &&
          (version.is_candidate ? std::ranges::all_of(roster.kept_grants(), has_passed)
