@@ -31,9 +31,9 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 | A tag whose frame is lost | Count it; send it again when the sink asks; repeat it unasked | There is no way back from a sink. Each message repeats the latest parts in 512 bytes, and an empty one too. So a dead stage's parts are told by name after the repair. |
 | A frame beyond the rate | Queue it; drop it; let it take a spare instance | A queue makes the sound frames behind it late. It takes an instance only if the next frame that the rate allows would still get one in time. In a flood at 13 times the rate, every frame within the rate was on time. |
 | A source that fires at just its gap | Judge it to the microsecond | Half of its frames would be beyond the rate, by the jitter of reading the clock. A frame may be a sixteenth of the gap early. It still uses up a whole gap, so that cannot add up. |
-| Which of two hosts takes a picture that both have | The one that has its instance | With two phases, a frame near the handover is then taken by both or by neither. Both go by the latest time at which it gets an instance, behind the rest of its burst. |
+| Which of two hosts takes a picture that both have | Each goes by its own phase; both go by the cycle; both go by the former host's phase | With two phases, the first gives a frame near the handover to both or to neither. The second [lost parts in plain drains](bugs/n2581-a-drain-loses-a-triggered-part.md). So the former host keeps each frame for which it has an instance, behind the rest of its burst. |
 | How a sink tells quiet from lost | A word between parts; a flag that it polls | A word, but only for a sink that asks, since a gate counts its words. |
-| A trial with no part | Wait for one; commit when idle | It commits when idle, after up to 2 s more than a periodic chain waits. One bad part keeps it open, or a model that fails its only part would be kept. |
+| A trial with no part | Wait for one; commit when idle | It waits, as on a stopped line. Only a repair must not wait for the gap. The old room stays booked until the next part. |
 | State | Allow it with a burst of 1 | Refused. A state is back only at the deadline of the frame before, and the point of a standing period is to be shorter than the deadline. |
 
 ## What we got wrong
@@ -42,6 +42,7 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 - **A host that got its sink back repeated 38 parts as lost.** It still knew the source's count from its former stint. We had expected it to notice the other host's instances going by, but an outlet with no grant looks at none. 3 of 1,200 seeds found it.
 - **A revoked chain's sink forgot its count.** So the parts that were lost before the revocation had no word when the chain came back, in 4 of 1,500 seeds. The count now outlasts the outlet.
 - **Both hosts refused the last part of a burst that spanned a planned move,** in 1 of 1,800 runs. Each went by its own queue, and the new host's was empty. Now each counts all pushes, also those that it refuses. Then 3,200 runs passed, 2,400 of them with two hosts.
+- **A trial at first committed after 3 s with no part,** and the checker had an excuse for that. It broke the promise that nothing untried is committed: with a part every 57 s, nearly every broken model would have been kept. We had applied the rule for repairs to trials.
 - **`apply` sent the reader's first guess as if its user had stated it,** so admission never shortened it. Each of our plants had fitted that guess, and the tests of the search had used the API.
 - **Words about the path kept their place in the order.** Behind a result that `deliver_at_us` holds for seconds, they came as late, and the silence looked like a lost path. They now follow arrivals.
 
@@ -50,8 +51,9 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 1. **A frame waits for its instance's release, even on an idle plant.** That is P/2 on average. To go sooner, a sink would have to be told of an instance before its release, and the rules for restarts and changing hosts rest on its never being so.
 2. **Own slots hold 12 cameras of the 13 that fit** if all fire at once, and a small share of those that independent triggers would allow. That needs pools.
 3. **A queue dies with its agent,** and a new host of a sink cannot know what the dead one had told. Those parts have no word and no count.
-4. **In a drain, a burst that is still waiting at the former host** when its stint ends is not handed over. `push` refuses the frames that would not get an instance there. The new host takes them only if its source has the pictures too.
+4. **A burst that spans a change of hosts** needs its last pictures at the new host, whose source may not have the camera yet. `push` refuses them at the former one. A drain's instant leaves time for the burst that was taken before the news, and a new spec's does not.
 5. **`delivery` counts instances,** and not parts.
+6. **A move to a later phase** makes one wait longer than the proof allows. The planner keeps the phase where it has room, and otherwise a part may be lost, with a word.
 
 ## The rules in 0.7.0
 

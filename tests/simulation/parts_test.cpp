@@ -241,6 +241,73 @@ TEST(TriggeredCamera, NeitherAFirstPutNorADrainWaitsForAPart) {
   }
 }
 
+// With no instance to spare, and the camera's host changing at any point of a burst.
+TEST(TriggeredCamera, ADrainOfItsHostLosesNoPartInAnyPhase) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    PartLine plant(Wiring::two_hosts, seed);
+    plant.spec.period_us = 20'000;
+    plant.spec.trigger = {plant.spec.period_us, std::array{1, 2, 8}[seed % 3]};
+    plant.spec.deadline_us = 250'000;
+    plant.spec.id = "c" + std::to_string(seed);
+    plant.admit(plant.spec);
+    for (int round = 0; round < 4; ++round) {
+      const NodeIndex host = plant.cameras_host();
+      plant.world.after(plant.world.between(200'000, 300'000), [&] {
+        const ledger::Command drain{ledger::SetMode{{node_part(host)}, Mode::draining}};
+        plant.controllers.call(*plant.controllers.group.leader(), controller::Write{drain}, [](const auto&) {});
+      });
+      const std::size_t first = plant.log().pushed.size();
+      for (int part = 0; part < plant.spec.trigger.burst - 1; ++part) plant.trigger();
+      for (int part = 0; part < 100; ++part) {
+        plant.trigger();
+        plant.run(plant.spec.period_us + 37);
+      }
+      plant.run(kSecond);
+      EXPECT_THAT(plant.causes(first), ::testing::Each(Cause::none)) << round;
+      EXPECT_NE(plant.cameras_host(), host);
+      plant.set_mode(host, Mode::open);
+    }
+  }
+}
+
+TEST(TriggeredCamera, ANewSpecKeepsItsPhaseAndLosesNoPart) {
+  PartLine plant(Wiring::two_hosts);
+  plant.spec.period_us = 20'000;
+  plant.spec.trigger.min_gap_us = plant.spec.period_us;
+  plant.admit(plant.spec);
+  const std::int32_t phase_us = plant.grant().release_us;
+  for (int round = 0; round < 4; ++round) {
+    plant.spec.stages[0].wcet_us += 500;
+    plant.spec.bytes += 3'000;
+    const ChangeId change = plant.put(plant.spec).changes.at(0);
+    plant.spec.bytes -= 3'000;  // of the pictures, which the former spec must take too
+    plant.expect_results_for(2 * kSecond);
+    plant.spec.bytes += 3'000;
+    EXPECT_EQ(plant.state_of(change), ChangeState::committed);
+    EXPECT_EQ(plant.grant().release_us, phase_us);
+  }
+}
+
+TEST(TriggeredCamera, EachPartThatANewChainTakesHasItsResult) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    PartLine plant(Wiring::one_host, seed);
+    plant.spec.period_us = 20'000;
+    plant.spec.trigger = {plant.spec.period_us, 2};
+    plant.put(plant.spec);
+    for (int burst = 0; burst < 25; ++burst) {
+      plant.trigger();
+      plant.trigger();
+      plant.run(2 * plant.spec.period_us);
+    }
+    plant.run(kSecond);
+    ASSERT_THAT(plant.heard(), ::testing::Not(::testing::IsEmpty()));
+    EXPECT_THAT(plant.heard(), ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::none)));
+    EXPECT_EQ(plant.untold(), 0);
+  }
+}
+
 TEST(TriggeredCamera, AModelThatFailsItsPartsIsTakenBackHoweverFarApartTheyAre) {
   PartLine plant(Wiring::one_host);
   plant.spec.trigger.min_gap_us = 5 * kSecond;

@@ -119,6 +119,20 @@ std::optional<Stints::Window> Stints::window_of(const std::string& chain, const 
   return window;
 }
 
+// Each stint's lead names the phase of the host before, and so that one's last instance.
+bool Stints::has_next_instance(const std::string& chain, NodeIndex source, const Cycles& cycles, Micros from_us) const {
+  const HostedEnd end{source, true};
+  const Micros period_us = cycles.length_us();
+  Micros name_us = from_us;
+  for (const Stint& stint : pact_.stints_of({chain, end})) {
+    const bool names_phase = stint.former_lead_us > 0 && stint.former_lead_us <= period_us;
+    const Micros due_us =
+        names_phase ? cycles.first_release(period_us - stint.former_lead_us, stint.from_us) : stint.from_us;
+    if (from_us > due_us - period_us) name_us = std::max(name_us, stint.from_us);
+  }
+  return window_of(chain, end, name_us).has_value();
+}
+
 // After its window the next host has served later instances. But a stall that is too short to be a fault costs none.
 bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instance& instance) {
   if (!reached_.serve(instance, end.is_source, now_)) return false;

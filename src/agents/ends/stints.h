@@ -71,6 +71,9 @@ class Stints {
 
   // None if the instance is another host's.
   [[nodiscard]] std::optional<Window> window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const;
+  // Whether the source's first instance from that time on is this agent's. All its hosts agree on that.
+  [[nodiscard]] bool has_next_instance(const std::string& chain, NodeIndex source, const Cycles& cycles,
+                                       Micros from_us) const;
   // The host before may still be serving it.
   [[nodiscard]] bool is_contested(const std::string& chain, const HostedEnd& end, Micros name_us) const {
     return !pact_.empty() && pact_.is_contested({chain, end}, name_us, now_.local);

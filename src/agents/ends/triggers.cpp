@@ -13,6 +13,7 @@ using protocol::Frame;
 constexpr Micros kOutlastsTurns = 2 * kSecond;
 // A source lets go of its camera if its next turn is so late, since another host may need that.
 constexpr Micros kLateTurn = 100 * kMillisecond;
+constexpr std::size_t kMostUnexpected = 4 * kLargestBurst;
 
 }  // namespace
 
@@ -29,6 +30,9 @@ void Triggers::expect(const Flow& flow, std::size_t place, Micros first_turn_us)
   camera.device = flow.path[place];
   camera.first_turn_us = first_turn_us;
   if (camera.last.name_us < now_.plant - kOutlastsTurns) camera.spec = flow.holding.spec;
+  if (const auto before = unexpected_.extract(key_of(flow, place))) {
+    for (const Micros taken_us : before.mapped()) camera.line_up(taken_us);
+  }
 }
 
 void Triggers::open(const Flow& flow, const Frame& frame, Micros until_us, std::uint32_t pace_kbps) {
@@ -43,7 +47,12 @@ void Triggers::open(const Flow& flow, const Frame& frame, Micros until_us, std::
   camera.spec = flow.holding.spec;
   const std::optional<Stints::Window> window =
       stints_.window_of(camera.spec->id, {camera.device, true}, frame.release_us);
-  if (window && window->first_us > camera.last.name_us) camera.queue.begin_anew(window->first_us - flow.period_us);
+  if (window && window->first_us > camera.last.name_us) {
+    // The end of a burst may have been waiting for this stint.
+    const Micros burst_us = Micros{camera.spec->trigger.burst} * flow.period_us;
+    camera.queue.begin_anew(
+        std::clamp(camera.last.name_us + 1, window->first_us - burst_us, window->first_us - flow.period_us));
+  }
   camera.turns.push_back({.instance = instance,
                           .until_us = until_us,
                           .follows_a_break = instance.start_us > camera.last.end_us,
@@ -101,16 +110,22 @@ void Triggers::send(const Turn& turn, Frame frame) {
   message.label.frame = frame;
 }
 
-// Two hosts that both get a picture must agree whose it is, whatever their phases. So it goes by the latest time at
-// which the frame would get its instance, behind the rest of its burst, whichever host has taken that.
-bool Triggers::falls_to_this_host(Camera& camera, Micros taken_us) const {
-  const Micros period_us = camera.spec->period_us;
-  camera.latest_us =
-      std::min(std::max(camera.latest_us, taken_us) + period_us, taken_us + camera.spec->trigger.burst * period_us);
+// The frame gets the first instance from then on, behind the rest of its burst, whichever host has taken that.
+void Triggers::Camera::line_up(Micros taken_us) {
+  const Micros period_us = spec->period_us;
+  ready_us = std::clamp(ready_us + period_us, taken_us, taken_us + (spec->trigger.burst - 1) * period_us);
+}
+
+// Whether the frame that has last been lined up gets one of this host's instances.
+bool Triggers::falls_to_this_host(const Camera& camera) const {
+  const Spec& spec = *camera.spec;
+  // The first instance would come too late for an earlier frame. But one that another host has left must get its word.
+  const bool takes_over = !stints_.window_of(spec.id, {camera.device, true}, camera.first_turn_us);
+  const Micros wanted_from_us = camera.first_turn_us - (takes_over ? spec.period_us : 0);
   if (now_.plant > camera.last.name_us + kOutlastsTurns &&
-      (now_.plant < camera.first_turn_us - period_us || now_.plant > camera.first_turn_us + kOutlastsTurns))
+      (camera.ready_us < wanted_from_us || now_.plant > camera.first_turn_us + kOutlastsTurns))
     return false;
-  return stints_.window_of(camera.spec->id, {camera.device, true}, camera.latest_us).has_value();
+  return stints_.has_next_instance(spec.id, camera.device, Cycles(spec), camera.ready_us);
 }
 
 void Triggers::on_push(attachment::Push push) {
@@ -118,9 +133,15 @@ void Triggers::on_push(attachment::Push push) {
   const auto found = cameras_.find(key_of(source));
   // A camera's own clock may be a little ahead.
   const Micros taken_us = now_.plant - std::clamp<Micros>(now_.local - micros(push.taken), 0, kLongestGap);
-  if (found == cameras_.end() || !falls_to_this_host(found->second, taken_us))
+  if (found == cameras_.end()) {
+    std::deque<Micros>& times = unexpected_[key_of(source)];
+    if (times.size() == kMostUnexpected) times.pop_front();
+    times.push_back(taken_us);
     return host_.answer_push(source, Uptake::not_running);
+  }
   Camera& camera = found->second;
+  camera.line_up(taken_us);
+  if (!falls_to_this_host(camera)) return host_.answer_push(source, Uptake::not_running);
   host_.answer_push(source, camera.queue.push(*camera.spec, std::move(push), taken_us));
   answer(found->first, camera);
 }
@@ -137,10 +158,12 @@ void Triggers::sweep() {
   absl::erase_if(cameras_, [&](const auto& one) {
     return std::max(one.second.last.name_us, one.second.first_turn_us) < now_.plant - kPartsAreRemembered;
   });
+  absl::erase_if(unexpected_, [&](const auto& one) { return one.second.back() < now_.plant - kPartsAreRemembered; });
 }
 
 void Triggers::clear() {
   cameras_.clear();
+  unexpected_.clear();
   answered_.clear();
   swept_us_ = -kNever;
 }

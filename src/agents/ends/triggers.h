@@ -60,12 +60,14 @@ class Triggers {
     std::deque<Turn> turns;  // those that are open, and the last before them
     Instance last;
     Micros first_turn_us = -kNever;  // on the grant that has last been started
-    Micros latest_us = -kNever;      // by when the last frame that was pushed gets its instance, here or elsewhere
+    Micros ready_us = -kNever;       // from when the last frame that was pushed can have an instance, here or elsewhere
+
+    void line_up(Micros taken_us);
   };
 
   static Key key_of(const Flow& flow, std::size_t place);
   static Key key_of(const attachment::Program& source);
-  bool falls_to_this_host(Camera& camera, Micros taken_us) const;
+  [[nodiscard]] bool falls_to_this_host(const Camera& camera) const;
   void share(Turn& turn, const Flow& flow, const protocol::Frame& frame);
   // Answers the turns that have a frame, and those up to that instance in any case.
   void answer(Key key, Camera& camera, Micros over_us = -kNever);
@@ -76,6 +78,8 @@ class Triggers {
   Report& report_;
   const Moment& now_;
   absl::flat_hash_map<Key, Camera> cameras_;
+  // The latest triggers of cameras that have no grant here. Their frames may be waiting at another host.
+  absl::flat_hash_map<Key, std::deque<Micros>> unexpected_;
   absl::flat_hash_set<Key> attached_;
   std::vector<Message> answered_;
   Micros swept_us_ = -kNever;

@@ -540,6 +540,16 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
     }
     if (in_phase.release_us) return plan(in_phase, options);
   }
+  // In a later phase, the first part after the switch would wait for longer than the proof allows.
+  if (spec.trigger && spec.attached && options.is_new_spec) {
+    const auto& booked = search().bookings().booked_for(chain_key(spec.id));
+    const auto own = std::ranges::find(booked, spec.period_us, &Grant::period_us);
+    if (own != booked.end() && options.release_us != (*own)->release_us) {
+      PlanOptions in_phase = options;
+      in_phase.release_us = (*own)->release_us;
+      return plan(spec, in_phase);
+    }
+  }
   Plan plan = impl_->plan(spec, options);
   if (spec.attached && has_seat_without_process(*this, plan)) {
     search().set_offers_seats(false);

@@ -32,7 +32,10 @@ Holding handed_over(const Tables& tables, Holding old, const Holding& next) {
   old.phase = Phase::draining;
   old.stop_us = tables.time_us;
   if (!next.is_held || old.is_held) return old;
-  old.stop_us = std::min(next_instant(tables, *old.spec, *next.spec), old.until_us != 0 ? old.until_us : kNever);
+  // The old host may take a whole burst before it hears of this, and needs an instance for each of those frames.
+  const Spec& spec = *old.spec;
+  const Micros backlog_us = spec.trigger ? Micros{spec.trigger.burst - 1} * spec.period_us : 0;
+  old.stop_us = std::min(next_instant(tables, spec, *next.spec, backlog_us), old.until_us != 0 ? old.until_us : kNever);
   old.until_us = old.stop_us;
   return old;
 }

@@ -134,7 +134,10 @@ std::int32_t lead_of(NodeIndex host, std::span<const Bearer> bearers, const Gran
     const Grant& grant = *one.holding().grant;
     if (grant.period_us != next.period_us || grant.rate || next.rate) return 0;
     lead_us = std::max(lead_us, grant.period_us - grant.release_us);
-    has_started |= one.holding().phase == Phase::active;
+    // The hosts of a triggered camera share out its frames by the phase of the grant that is handed over.
+    const Holding& holding = one.holding();
+    has_started |= holding.phase == Phase::active ||
+                   (holding.spec->trigger && holding.phase == Phase::draining && holding.until_us == holding.stop_us);
   }
   return has_started ? lead_us : 0;
 }
