@@ -57,4 +57,5 @@ In a drain each frame takes one grant, so the devices follow the frames, wheneve
 If a source switches late, the sink's former host puts its handover off for the frames that still come to it, and both hosts count by the new instant.
 
 A camera has its turn a cycle before the release. So its new host also leaves out each cycle whose turn the former one may have given, by the phase that the stint names.
+A host that is about to give its last turns asks the next one to [wait for them](bugs/n2610-last-turn-after-a-short-stall.md), for up to 44 ms.
 Each word to a sink has a **lease**, which ends when another agent may begin (`ends/sink_leases.h`). The SDK leaves out a word whose lease has ended. A sink whose SDK does not is refused on a device with several hosts.
