@@ -260,7 +260,9 @@ TEST(HostPact, N1871ASuccessorWaitsWhileTheFormerHostsProgramHasResultsToTake) {
   talk(kBegin);
   EXPECT_FALSE(waits_at(kBegin));
   hosts[0].note_backlog(key, kBegin + 100 * kMs);
+  EXPECT_LT(hosts[0].awaited_until(key, {kBegin, kBegin}), kBegin) << "N2580: the successor has yet to read that";
   talk(kBegin + kCycle);
+  EXPECT_EQ(hosts[0].awaited_until(key, {kBegin + kCycle, kBegin + kCycle}), kBegin + 100 * kMs);
   EXPECT_TRUE(waits_at(kBegin + kCycle));
   EXPECT_FALSE(waits_at(kBegin + 101 * kMs)) << "they are late by then";
   hosts[0].note_backlog(key, kEnd);

@@ -100,6 +100,15 @@ TEST_F(SinkLease, DoesNotComeBackWithTheChain) {
   EXPECT_TRUE(may_act(later));
 }
 
+TEST_F(SinkLease, N2580NoWordComesAfterItsStintUnlessTheNextHostWaits) {
+  const Instance last(Cycles(Grant{.period_us = kCycle}), now);
+  add_stint(1, now + kCycle);
+  run(kCycle);
+  EXPECT_TRUE(stints.serve("c", {kPlc}, last));
+  run(kCycle);
+  EXPECT_FALSE(stints.serve("c", {kPlc}, last));
+}
+
 TEST_F(SinkLease, LeavesAProgramThatKeepsUpTheLastWordOfAStint) {
   add_stint(1, now + 1);
   const Micros word = tell();

@@ -260,7 +260,7 @@ Forecast::Chances Forecast::chances_of(const Frame& frame) const {
     if (generation != frame.generation && !overlaps) continue;
     // What is not due is not waited for.
     if (frame.grant == 0 && frame.name_us >= term.ended_us.value_or(kNever)) {
-      chances.until_us = std::max(chances.until_us, frame.name_us);
+      chances.until_us = std::max(chances.until_us, frame.name_us + term.way.hold_us);
       continue;
     }
     add(term.way);

@@ -21,6 +21,7 @@ class Forecast {
     Micros patience_us = 0;    // from the release, and no longer than the deadline
     bool reaches_sink = true;  // a graph's grant may be without it
     bool is_hosted = false;    // another host may have served the sink until now
+    Micros hold_us = 0;        // from the release: the sink has asked for no word before
   };
 
   struct Frame : Instance {

@@ -287,11 +287,14 @@ std::vector<std::string> HostPact::hear(const protocol::HostWord& word, const Mo
     if (!is_shared(key, pair)) continue;
     if (take(news, line, now)) changed.push_back(news.chain);
     Backlog& backlog = ends_.at(key).far_backlogs[word.from];
-    if (word.sent_local > backlog.told_local) backlog = {word.sent_local, news.backlog_until_us};
+    if (word.sent_local > backlog.told_local)
+      backlog = {word.sent_local, news.backlog_until_us, backlog.waits_until_us};
   }
   if (word.echo_boot != boot_ || word.echo_local > line.sent_local) return changed;
   line.echoed_local = std::max(line.echoed_local, word.echo_local);
   for (; !line.untold.empty() && line.untold.front().first_sent_local <= word.echo_local; line.untold.pop_front()) {
+    End& end = ends_.at(line.untold.front().key);
+    end.far_backlogs[word.from].waits_until_us = end.backlog_until_us;
     line.read.push_back(std::move(line.untold.front()));
     line.is_due |= line.untold.back().first_sent_local == kNever;
   }
@@ -329,6 +332,7 @@ bool HostPact::take(const protocol::EndNews& news, Line& line, const Moment& now
 void HostPact::note_backlog(const Key& key, Micros until_us) {
   const auto found = ends_.find(key);
   if (found == ends_.end() || std::exchange(found->second.backlog_until_us, until_us) == until_us) return;
+  for (auto& [host, far] : found->second.far_backlogs) far.waits_until_us = std::min(far.waits_until_us, until_us);
   for (auto& [pair, line] : lines_) {
     if (!is_shared(key, pair)) continue;
     tell(line, key);
@@ -348,7 +352,7 @@ bool HostPact::is_behind_backlog(const Key& key, const Moment& now) const {
   });
 }
 
-// The counterpart of is_behind_backlog. Only a host that is to follow this one waits.
+// The counterpart of is_behind_backlog. Only a host that is to follow this one waits, and only for what it has read.
 Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
   const auto found = ends_.find(key);
   if (found == ends_.end() || found->second.backlog_until_us == 0) return -kNever;
@@ -358,8 +362,11 @@ Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
     const auto follows = [&, far = pair.second](const Stint& one) {
       return one.host == far && one.from_us > end.served.name_us;
     };
-    if (is_shared(key, pair) && std::ranges::any_of(end.stints, follows))
-      until_local = std::min(until_local, line.echoed_local + micros(timers::kOverdueAfter));
+    if (!is_shared(key, pair) || std::ranges::none_of(end.stints, follows)) continue;
+    const auto far = end.far_backlogs.find(pair.second);
+    if (far == end.far_backlogs.end()) return -kNever;
+    until_local = std::min({until_local, line.echoed_local + micros(timers::kOverdueAfter),
+                            far->second.waits_until_us - now.plant + now.local});
   }
   return until_local;
 }

@@ -80,7 +80,7 @@ class HostPact {
   void keep_sinks(const std::string& chain, const Moment& now);
   // The caller has checked who sent it. Returns the chains whose stints have changed.
   std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
-  // The sink's program has yet to take results of a stint that ends, which are good until then. With 0 it has none.
+  // A stint ends, and its program may yet act on some of its instances until then. With 0 it has none left.
   void note_backlog(const Key& key, Micros until_us);
   // Call it whenever the clock has been read.
   void note_time(const Moment& now);
@@ -123,6 +123,7 @@ class HostPact {
   struct Backlog {
     Micros told_local = 0;  // by the far host's clock
     Micros until_us = 0;
+    Micros waits_until_us = 0;  // that host, for this agent's backlog, whichever of the later words it has read
   };
   struct End {
     protocol::StintsVersion version;

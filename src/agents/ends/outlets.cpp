@@ -110,6 +110,7 @@ std::optional<Observation> arrival_of(const Flow& flow, const Label& label) {
 Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
   const Micros deadline_us = flow.places[place].deadline_us;
   Forecast::Way way{flow.release_us, deadline_us, deadline_us};
+  way.hold_us = hold_of(flow, place, fabric_.timing().slot_us);
   const dataplane::Port* entry = flow.places[place].entry;
   if (entry == nullptr || flow.grant().hops[place - 1].runs.empty()) return way;
   const Run& last = flow.grant().hops[place - 1].runs.back();
@@ -120,7 +121,7 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
   const Micros wait_us = flow.rate ? flow.rate.wait_us(deadline_us) : 0;
   way.patience_us =
       std::min(deadline_us, sent_us + wait_us + crossing_us + std::max<Micros>(flow.period_us / 2, most_late_us(flow)));
-  way.patience_us = std::max(way.patience_us, hold_of(flow, place, fabric_.timing().slot_us));
+  way.patience_us = std::max(way.patience_us, way.hold_us);
   return way;
 }
 
@@ -508,14 +509,25 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
   return next;
 }
 
-// A program may be behind by up to a deadline, and the next host's must not overtake it. Returns whether that one
-// waits.
-bool Outlets::tell_of_backlog(const Outlet& outlet, const Moment& now) {
+// The next host must overtake neither this agent, which may be late with a stint's last words, nor its program, which
+// may be behind by up to a deadline. So it is asked to wait for both. Returns when to look again.
+Micros Outlets::tell_of_backlog(const Outlet& outlet, const Next& next, const Moment& now) {
   const bool is_untaken = awaited_.contains(outlet.last_tag) && now.plant <= outlet.last_result.deadline_us;
   const auto window = is_untaken ? window_of(outlet, outlet.last_result.name_us) : std::nullopt;
   const bool holds_up = window && window->until_us < outlet.last_result.deadline_us;
-  stints_.note_backlog(outlet.key->first, {outlet.key->second}, holds_up ? outlet.last_result.deadline_us : 0);
-  return holds_up;
+  Micros until_us = holds_up ? outlet.last_result.deadline_us : 0;
+  Micros look_us = holds_up ? now.plant + Stints::kRetryAfter : kNever;
+  const auto owed = next.missing              ? window_of(outlet, next.missing->name_us)
+                    : !outlet.waiting.empty() ? window_of(outlet, outlet.waiting.begin()->first)
+                                              : std::nullopt;
+  if (owed && owed->until_us != kNever) {
+    // Not before its own turn, or two hosts would wait for each other. And not long ahead, since it may fall deaf.
+    const Micros ask_us = std::max(owed->from_us, owed->until_us - micros(timers::kTimeToHear));
+    if (now.plant >= ask_us) until_us = std::max(until_us, owed->until_us + micros(timers::kLeastPatience));
+    if (now.plant < ask_us) look_us = std::min(look_us, ask_us);
+  }
+  stints_.note_backlog(outlet.key->first, {outlet.key->second}, until_us);
+  return look_us;
 }
 
 // Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
@@ -544,7 +556,7 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
-  const Micros look_us = tell_of_backlog(outlet, now) ? now.plant + Stints::kRetryAfter : kNever;
+  const Micros look_us = tell_of_backlog(outlet, next, now);
   leases_.renew(*outlet.key, now);
   wake(outlet, std::min({next.at_us, look_us, tell_of_path(outlet, now), outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));

@@ -147,7 +147,7 @@ class Outlets {
   [[nodiscard]] bool may_be_only_copy(const Outlet& outlet, const Flow& flow) const;
   bool claim(const Outlet& outlet, const Flow& flow, const Forecast::Frame& frame, bool is_alive);
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
-  bool tell_of_backlog(const Outlet& outlet, const Moment& now);
+  Micros tell_of_backlog(const Outlet& outlet, const Next& next, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void erase(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);

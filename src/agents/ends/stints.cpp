@@ -141,7 +141,7 @@ bool Stints::serve(const std::string& chain, const HostedEnd& end, const Instanc
   if (!window) return false;
   const HostPact::Key key(chain, end);
   const bool has_stalled = now_.local < unsure_until_local_ || silent_devices_.contains(end.device);
-  const bool has_grace = !has_stalled && (!end.is_source || now_.local < pact_.awaited_until(key, now_));
+  const bool has_grace = !has_stalled && now_.local < pact_.awaited_until(key, now_);
   const Micros grace_us = has_grace ? kGrace : micros(timers::kTickSlack);
   const bool is_served = now_.plant - grace_us <= window->until_us && pact_.serve(key, instance, now_);
   if (end.is_source) {

@@ -101,11 +101,13 @@ Micros last_result_us(const Plant& plant, std::span<const Bearer> bearers, const
     const Grant& grant = *(one.ranked.fallback != nullptr ? *one.ranked.fallback : one.holding()).grant;
     const Micros end_us = std::min(until_us, end_of_term(one.holding()));
     const Micros release_us = one.cycles().after(one.cycles().first_release(grant.release_us, end_us), -1);
-    if (one.host != stint.host || !one.runs_at(release_us)) continue;
-    const Micros wait_us = grant.rate ? grant.rate.wait_us(latest_deadline_us(*one.holding().spec)) : 0;
+    if (!one.runs_at(release_us)) continue;
+    // A host that has lost its grant holds the news of that just as long.
     for (const Sink& sink : sinks_of(*one.holding().spec)) {
       if (sink.node == stint.end.device) last_us = std::max(last_us, release_us + sink.deliver_at_us);
     }
+    if (one.host != stint.host) continue;
+    const Micros wait_us = grant.rate ? grant.rate.wait_us(latest_deadline_us(*one.holding().spec)) : 0;
     for (HopIndex hop = 0; hop < grant.hops.size(); ++hop) {
       const Hop& own = grant.hops[hop];
       if (own.runs.empty() || !own.is_paced() || segment_at(grant.hops, hop).receiver(plant) != stint.end.device)
