@@ -125,8 +125,8 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
   return way;
 }
 
-Outlets::Outlet& Outlets::outlet_of(Key key) {
-  auto& [kept_key, outlet] = *outlets_.try_emplace(std::move(key)).first;
+Outlets::Outlet& Outlets::outlet_of(const Key& key) {
+  auto& [kept_key, outlet] = *outlets_.try_emplace(key).first;
   outlet.key = &kept_key;
   if (auto former = former_parts_.extract(kept_key)) outlet.parts = std::move(former.mapped().second);
   return outlet;

@@ -136,7 +136,7 @@ class Outlets {
   [[nodiscard]] Forecast::Way way_of(const Flow& flow, std::size_t place) const;
   // To each of its spec's sinks that is here.
   [[nodiscard]] std::vector<std::pair<NodeIndex, Forecast::Way>> ways_of(const Flow& flow) const;
-  Outlet& outlet_of(Key key);
+  Outlet& outlet_of(const Key& key);
   [[nodiscard]] Micros began_us(const Moment& now);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
