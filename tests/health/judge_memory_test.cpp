@@ -76,7 +76,9 @@ TEST_P(Rooms, TheJudgeRestsWhileNothingChangesHoweverMuchIsAmiss) {
 
 TEST_P(Rooms, AnyStoryGetsTheOraclesVerdicts) {
   std::mt19937 draw(GetParam());
-  const auto flip = [](auto& set, const auto& item) { set.erase(item) > 0 || set.insert(item).second; };
+  const auto flip = [](auto& set, const auto& item) {
+    if (set.erase(item) == 0) set.insert(item);
+  };
   const auto flip_program = [&](NodeIndex node, AttachedProgram program) {
     std::vector<AttachedProgram>& all = rig.programs[node];
     program.since_us = micros(rig.now);

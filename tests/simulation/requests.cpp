@@ -150,7 +150,7 @@ ledger::Command Clients::maintenance() {
 namespace {
 
 // Beside the link's switch. It needs no agent of its own, since it lives in the switch's or has a host.
-void add_spare_device(Layout& layout, Link cable) {
+void add_spare_device(Layout& layout, const Link& cable) {
   const NodeIndex on = layout.nodes[cable.a].kind == NodeKind::network_switch ? cable.a : cable.b;
   const bool would_count_as_a_cell = (layout.nodes.size() + 1) % kNodesInCell == 0;
   if (layout.nodes[on].kind != NodeKind::network_switch || would_count_as_a_cell) return;

@@ -15,7 +15,8 @@ class LostTime {
  public:
   // Call it at each tick, with how late that is. Returns whether the controllers should be told at once.
   bool add(Micros late_us, Micros tick_us) {
-    if ((surprise_lasts_us_ -= tick_us) <= 0) surprise_us_ = 0;
+    surprise_lasts_us_ -= tick_us;
+    if (surprise_lasts_us_ <= 0) surprise_us_ = 0;
     // A stall that loses frames is a fault like any other.
     const bool is_surprise = !is_behind_ && late_us >= kLeastSurprise && late_us <= micros(timers::kMaxLag);
     const bool surprises = is_surprise && surprise_us_ == 0;

@@ -255,6 +255,7 @@ void add_rate(Object& out, const Plant& plant, const Spec& spec) {
 
 void add_agents(Object& out, const ledger::Tables& tables, const Chain& chain) {
   std::vector<const Grant*> grants;
+  grants.reserve(chain.grants.size());
   for (const Holding& holding : chain.grants) grants.push_back(holding.grant.get());
   AgentLoads loads;
   loads.add(*tables.plant, grants, 1);
