@@ -19,14 +19,16 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | With 128 kB for each port of a passive switch, the 30th refusal comes at 71 to 90% of the chains that agents hold. | 80% | [Figures](../docs/figures.md#on-passive-switches) |
 | With attached, protected chains and 512 kB, it comes at 57 to 65%. | 85% | [Figures](../docs/figures.md#on-passive-switches) |
 | Rings hold 96 to 98% of the best order's chains, and a mix of cameras 71% of a batcher's. | 98%, and 90% | [Figures](../docs/figures.md#chains-held) |
-| An agent carries frames on one thread, and a turn uses none of its deadline's slack. Nothing was tried against either, since wrong answers came first. | 25 Gbit/s, and no miss for a slow call | [a-real-gpu](a-real-gpu.md) |
+| A server carries 80 to 100 control loops, since a frame takes 56 µs of its one deciding thread. | 1,000 | [rings](rings.md) |
+| A hosted camera's median latency is 3.4 times a batcher's, and protected chains do not go early. | 1.25 times | [late-frames](late-frames.md) |
+| Nothing is planned ahead for a room, so a very full plant loses chains that have room. | 2% more than one pass | [crowds](crowds.md) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains: 250 to 280 ms at p99 when 40 nodes fail, against 130 to 140 | Two cycles more than without batches | [batches](batches.md#live) |
 | p99 at 20,000 changes a second with 1,000 agents: 67 to 119 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [earlier-figures](earlier-figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| `src/` has grown from 62,000 lines to 77,000, and in 0.5.0 to 113,000. | 57,000 | [tree-by-process](tree-by-process.md#size) |
+| `src/` has grown from 62,000 lines to 77,000, in 0.5.0 to 113,000, and now to 139,600. | 135,000 | [tree-by-process](tree-by-process.md#size) |
 
 ## Limits of the design
 
