@@ -134,3 +134,41 @@ It encrypts nothing, passes no switch's agent and proves nothing. `carry_mbps` w
 | Median latency in that trial | 2 ms | 10 ms |
 
 A pause costs Hollowmere a frame once it passes one hop's limit. The batcher has the whole deadline for it.
+
+## A campus, before repairs ran in one pass
+
+`bench/planner/plants.py campus DIR 1` has 971 servers, 1,972 switches and 15,003 chains. [The journal](the-target-live.md) holds each aim against its figure.
+A figure in brackets is from a run in which the host withheld much processor time. *Light* agents carry no frames or keep-alives, so their repair times are lower bounds.
+
+| | Aim | An agent on each switch | Passive switches, light agents |
+|---|---|---|---|
+| Chains that run | | 14,995; 14,987; 14,988 | 14,934; 14,940; 14,939 |
+| Loading them, s | 5 | 1.7; 1.6; 1.7 | **6.7; 23.8; (28.6)** |
+| p99 to `admitted` at 200 changes a second, with light agents, ms | 10 | 6.1; 6.3; (5.7) | **18; 14; (10.3)** |
+| A server room fails: until its 1,150 chains run or are revoked, s | 2 | 1.3; 1.0; 1.5 | 1.7; 2.0; **2.1** |
+| Revoked then | | None | 392; 544; 445, where `schedule` revokes 419 |
+| A controller's memory, with light agents | | 1.9 GiB | 0.8 GiB |
+
+With whole agents, the room and its switches fail during a changeover. That took 1.9; **4.5; 4.1** s, where one chain made the last two so long. That was before [its bug](bugs/n1371-n1372-passive-campus.md) was mended.
+`bench/failover/large_failures.py campus passive-campus` runs whole agents, with frames on 1% of the chains. `bench/scale/agents.py --help` has the commands for light ones, which used TLS and `--planners 6`.
+
+[Three other seeds](where-the-time-goes.md#with-port-levels-affabb3c) ran on passive switches with port levels. The hosted form has its hosts, trees and classes from `assign`, and simulated frames on 1% of its chains.
+
+| | Aim | No hosts, light agents | Hosted devices |
+|---|---|---|---|
+| Chains that run, of 15,829; 15,216; 15,604 | | 15,812; 15,210; 15,577 | 15,806; 15,207; 15,578 |
+| Loading them, s | 5 | **11.6; 6.2; 11.3** | **42.0; 15.8; 13.8** |
+| A room's servers fail in a changeover: until all its chains run or are revoked, s | 2 | **8.5; 5.0; 7.5** | **13.8; 12.4; 12.3** |
+| Revoked then, of 1,100 to 1,500 | | 183; 1,083; 95 | 877; 1,168; 966 |
+
+**The passive campus misses both aims, and has never run with attached chains.**
+
+## Large failures, before repairs ran in one pass
+
+`bench/failover/large_failures.py room halls-67 halls-90` fails these during a changeover. **The halls miss the two seconds** (N870), **and most runs miss the aim of revoking at most 2% more than `schedule`.**
+
+| Failure | Chains out | Until all run or are revoked, s | Revoked | By `schedule` |
+|---|---|---|---|---|
+| One of two server rooms | 490 | At least 1.4; 1.6; (1.4) | At least 142; 96; (129) | 104 |
+| 1,200 nodes of the site, 67% full | 8,980 | 2.2; 2.0; (3.7) | 2; 0; (20) | 0 |
+| 1,000 nodes and the leader, 90% full | 10,380 | 4.1; 4.2; (9.7) | 1,822; 1,714; (1,758) | 1,443 |

@@ -2,7 +2,7 @@
 
 **The problem.** The campus had only been planned offline, and 15,000 agents had only been tried on a starved host. The one try of a passive campus had ended in `no_quorum`.
 
-**Method.** Three runs each, on a 32-core AMD EPYC virtual machine that ran nothing else. Semicolons separate them. [Figures](../docs/figures.md#a-campus) has the commands.
+**Method.** Three runs each, on a 32-core AMD EPYC virtual machine that ran nothing else. Semicolons separate them. [Earlier figures](earlier-figures.md#a-campus-before-repairs-ran-in-one-pass) has the commands.
 The code was that of 7a814142 and a few later commits, with the first two mends below where it says so. Later changes to the agents and the repairs are in none of these figures.
 A figure in brackets is from a run in which the host withheld 548 s of processor time in 215 s. In the other runs it withheld 0.4 to 99 s.
 

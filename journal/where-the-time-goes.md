@@ -217,3 +217,118 @@ No profile was taken, so the causes are inferred from the threads and the events
 | Refused | 3; 2; 9 | 0; 7; 7 | 2; 3; 6 | 8; 5; 2 |
 
 **Under saturation the p99 was 94 to 112 ms in three of six runs, where 0.6.0 never passed 76.** We did not trace it. Every other median lies within the six runs of 0.6.0.
+
+## With repairs in one pass (c4b144aa)
+
+**A lost room of the hosted campus now settles within two seconds, and the load takes 5 to 8 s. It still loses 26 to 68% of the room's chains, and the steelworks' outage for one node has grown from 80 to 140 ms.**
+This commit has [booked processor time](processor-time.md), [cheap refusals](hosted-plans.md), [repairs in one pass](crowds.md) and [a judge on its own thread](the-judge-rests.md). *Before* is 760662f7, which has none of them. We did not measure what each gains by itself.
+
+The two ran alternately on an idle virtual machine of 32 cores, and each ran its own `assign --hosts 3`. Semicolons separate new seeds, each of which ran once. The generator and the driver are like those of the last section, and are not in the repository.
+Both plants have passive switches with two classes, hosted devices, and three controllers with TLS and `--planners 6`. One percent of the chains carry simulated frames.
+
+| Plant | Servers | Chains | Agents | Attached chains |
+|---|---|---|---|---|
+| The campus, seeds 9411 to 9413 | 1,030; 1,000; 1,029 | 15,642; 15,939; 15,146 | The real cores, in 16 processes | **None,** so nothing is booked for real frames |
+| A quarter, seeds 9421 to 9423 | 276; 261; 280 | 4,136; 4,252; 4,264 | A whole agent and a process of programs for each server | 148; 183; 156 of the smallest, with 4,000 frames a second. Stages compute nothing. |
+
+Times are when a client read the event. A load counts from its first event, which came 1.0 to 1.4 s after `replay` started. A room's 104; 65; 87 servers are paused 2 s into a changeover, and it keeps its switches.
+
+### How long it took, beside the limit
+
+| The campus | Before | Now | Limit | How the limit is counted |
+|---|---|---|---|---|
+| Load | **Gave up after 42 s;** 32.6; 11.1 s | 7.8; 7.6; 4.8 s | 0.9 s | `schedule` plans for 0.42 ms a chain, over 32 cores, and the first section's 0.7 s to apply them |
+| Chains that run | 15,431; 15,921; 15,133 | 15,621; 15,925; 15,134 | | |
+| A room | 11.2; 8.9; 7.6 s | **1.79; 1.61; 1.86 s** | 0.95 s | The final verdict and one entry |
+| Chains out | 1,355; 990; 1,242 | 1,418; 1,076; 1,260 | | |
+| Past the 2 s | 1,199; 681; 1,097 | None | | |
+| Revoked | 935; 510; 985, or 69; 52; 79% | 547; 276; 851, or **39; 26; 68%** | | `schedule` revokes 747; 303; 884 with the same hosts. That is a yardstick, and no bound. |
+| `assign`, three at once | 16; 15; 17 s | **25; 23; 27 s** | | |
+
+No run of the campus had an election or a false alarm.
+
+### Phases
+
+Seconds until half, 90% and all of the chains had passed.
+
+| The campus | First seed | Second | Third |
+|---|---|---|---|
+| Load, before: running | 3.4 / 12.0 / gave up | 2.6 / 10.3 / 32.6 | 2.2 / 7.9 / 11.1 |
+| Load, now | 2.2 / 4.5 / 7.8 | 2.0 / 4.5 / 7.6 | 1.9 / 4.0 / 4.8 |
+| Room, before: running or revoked | 6.9 / 9.8 / 11.2 | 6.0 / 8.8 / 8.9 | 5.7 / 7.4 / 7.6 |
+| Room, now: displaced | 0.40 / 0.41 / 0.41 | 0.39 / 0.39 / 0.39 | 0.38 / 0.38 / 0.38 |
+| Running again | 1.24 / 1.33 / 1.79 | 0.97 / 1.00 / 1.61 | 0.91 / 1.43 / 1.86 |
+| Revoked | 1.57 / 1.57 / 1.64 | 1.57 / 1.57 / 1.57 | 1.58 / 1.58 / 1.64 |
+| Running or revoked | 1.24 / 1.57 / 1.79 | 0.97 / 1.57 / 1.61 | 1.58 / 1.58 / 1.86 |
+
+### What the machine did
+
+Cores in use, up to the 90%. Disks, bytes sent and waits for a core were not measured. In the rooms, up to 0.9% of the agents' polls were over 10 ms late, and the worst 75 ms.
+
+| The campus | The leader | Its busiest threads | All three controllers | The machine was idle |
+|---|---|---|---|---|
+| Load, before | 4.0 to 4.4 | Background planners 1.5, repair 0.7 to 0.8, admission 0.7 to 0.9 | 12 to 13 | 32 to 34% |
+| Load, now | 5.4 to 6.0 | **Repair 1.7 to 1.9,** background 1.3 to 1.4, admission 0.7 to 0.8, `controller` 0.5 to 0.6 | 16 to 18 | 16 to 21% |
+| Room, before | 5.5 to 6.0 | Repair 2.6 to 3.4, admission 1.7 to 1.9, `controller` 0.5 | 11 to 12 | 40 to 41% |
+| Room, now | 5.6 to 6.2 | Repair 2.3 to 3.0, admission 0.9 to 1.6 | 12 to 15 | 25 to 37% |
+
+Up to that mark the repair planners take about 4 core-seconds for a room, where they took 23 to 31.
+
+### Why the last were last
+
+No profile was taken, so the causes are inferred from the threads and the events.
+
+| Job | What we saw | Likely cause | Kind |
+|---|---|---|---|
+| Load, up to the 90% | The repair planners are the busiest threads, though nothing has failed. | Each follows every booking. | More work |
+| Load, tail | In two seeds it lasts over 3 s, while all controllers take 5 to 6 cores and the machine is 57 to 60% idle. Only 21 and 14 chains are refused. | Batches with a refusal, on the few background planners | Waiting for others |
+| Room | Of the last 50, 49; 49; 44 were revoked, and most were camera streams. None was revoked for want of a search. | A chain without a place waits for the fixed end at 1.5 s. | Waiting for a timer |
+
+### With whole agents and attached chains
+
+**One machine cannot carry the campus so.** Its 1,030 whole agents and their programs took 74% of the cores before any chain was put, and in one try no chain was admitted in 35 s.
+The quarter takes 15% at rest, but fills the machine once it is loaded: 1 to 10% was idle, and the controllers had at most 7 cores. We did not trace what the agents and programs spent the rest on. **So these are figures of an overloaded machine.**
+The programs of both sides were built with today's SDK.
+
+| A quarter | Before | Now |
+|---|---|---|
+| Load: running | 1,054; 568; 1,116 when we stopped it at 25 s | 4,132; 4,239; 4,250, with all attached chains |
+| Seconds until half, 90% and all | | 1.3 / 3.0 / 3.7; 2.6 / 14.6 / **20.5**; 1.3 / 3.1 / 7.4 |
+| Further terms of the controllers | 5; 6; 9 | 0; **4**; 0 |
+| Healthy chains displaced in the load | 0; 12; 6 | 0; **5**; 0 |
+| A room of 27; 47; 42 servers: chains out | No repair was seen | 514; 892; 831 |
+| Seconds until they run or are revoked | | 1.23 / 1.62 / **2.14**; 1.61 / 1.61 / 1.95; 1.52 / 2.01 / **2.83** |
+| Past the 2 s | | **2**; 0; **92** |
+| Revoked | | 36; 617; 38, of which the last had 21 that were never searched |
+| Turns at the sinks that had a result, over the whole run | 3 to 10% | 97; 76; 96% |
+
+No sink got a wrong result, or one out of order.
+
+### The steelworks
+
+`hollowmere bench --seed 8377` ran in the same turns as the quarter. All checks passed in all six runs, and no chain was revoked. The host withheld processor time during the first turn before.
+
+| Figure | Before | Now |
+|---|---|---|
+| Chains held, tree | 4,509; 4,511; 4,494 | 4,495; 4,510; 4,525 |
+| Ring | 1,153; 1,154; 1,158 | 1,153; 1,143; 1,161 |
+| Line | 1,152; 1,149; 1,160 | 1,155; 1,149; 1,150 |
+| Outage p99 in ms, one node | 80; 80; 80 | **130; 140; 140** |
+| Eight nodes and the leader | 110; 120; 120 | 110; 110; 100 |
+| A switch | 150; 130; 140 | 140; 140; 130 |
+| Forty nodes | 350; 150; 150 | 140; 130; 130 |
+| Wait for `admitted` in ms, median | 3.07; 1.97; 2.01 | 2.14; 2.15; 1.97 |
+| p99 | 8.4; 3.4; 3.6 | 4.3; 3.8; 4.0 |
+| Wait for `running`, median | 5.33; 4.34; 4.71 | 4.68; 4.46; 4.82 |
+| Decisions a second | 20,837; 25,147; 23,691 | 23,272; 24,694; 25,704 |
+| Their p99, ms | 52; 89; 114 | 80; 53; 47 |
+| Refused | 3; 0; 7 | 8; 7; 12 |
+
+**One node's outage is 50 to 60 ms longer in every run.** That is the step from 44 to 100 ms by which the leader [waits longer for 5 s after a stall](a-stall-warns-of-others.md), and this failure is the first after the load. We did not trace it.
+
+### What to do next
+
+1. **Get the 80 ms back.** First see whether the load itself arms the longer wait.
+2. **Run whole agents on separate machines,** and profile a loaded one. Only that can show the campus with attached chains.
+3. **Find what the revoked chains lack.** `schedule` has no clock and revokes more, so time is probably no longer the cause.
+4. **Spare the repair planners the bookings of a load,** and spread its last refusals over more threads.
