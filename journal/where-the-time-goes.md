@@ -326,6 +326,22 @@ No sink got a wrong result, or one out of order.
 
 **One node's outage is 50 to 60 ms longer in every run.** That is the step from 44 to 100 ms by which the leader [waits longer for 5 s after a stall](a-stall-warns-of-others.md), and this failure is the first after the load. We did not trace it.
 
+### 15,000 light agents
+
+`bench/scale/agents.py DIR --controller-cores 0-6/7-13/14-20 --swarm-cores 21-31 up load fail:edges=40:follower-power sleep:4 cost`. **The two sides ran on different machines, and not alternately.** The host withheld 33 and 46 s of processor time from today's runs, and 5 and 2 s from those before.
+A third run before was stopped after 110 s, which included making the certificates. Earlier runs had taken 4.7; 4.1; 4.3 cores on the follower.
+
+| | Before | Now |
+|---|---|---|
+| Until all agents have their tables, s | 35.8; 12.3 | 17.8; **not within 60** |
+| Slowest repair when 40 nodes and a follower fall silent, s | 0.83; 0.77 | 0.89; **1.84** |
+| The follower's cores at rest after that; the aim is 1.5 | 3.9; 3.9 | **4.3; never at rest** |
+| Of which the threads that read the agents' beats | 3.6; 3.6 | 4.2 |
+| The leader's cores | 1.1; 1.1 | 1.2 |
+
+**The resting judge gains nothing here,** since reading the beats is nearly all of the cost.
+In the second run the agents never all connected. At its end 5,617 of 75,000 chains ran, and each controller took 6 cores, a third of them for handshakes. We did not trace it.
+
 ### What to do next
 
 1. **Get the 80 ms back.** First see whether the load itself arms the longer wait.
