@@ -25,7 +25,7 @@ add_group(common ABOVE third_party LAYERS base model analysis format simulator p
 add_group(agents ABOVE hm_common
           LAYERS dataplane attachment frames wire state ends turns dispatch carrier agent agent_host self_timing)
 add_group(controllers ABOVE hm_common
-          LAYERS ledger planner replica job_pool health repair admission delivery feed controller server api)
+          LAYERS ledger planner replica job_pool health repair admission healing delivery feed controller server api)
 add_subdirectory(converter)
 target_link_libraries(hm_server PRIVATE hm_converter)
 # The one program has all three, and its offline commands plan with the controllers' own code.

@@ -161,7 +161,7 @@ itself. Each is scored with the time that it takes of the deadline.
 | Start | In a fixed phase, a new batch starts late enough for the frames of its other seats to cross the same links. | `placer` |
 | Gaps | A gap is worth the batches that are likely to fill it. The room that open batches need to fill up is taken only by a second pass. | `batch_lengths`, `grant_search` |
 
-`admission/merging` plans the chains of a thin batch again, and moves them if that frees lanes. `admission/groomer` runs it on the leader.
+`healing/merging` plans the chains of a thin batch again, and moves them if that frees lanes. `healing/groomer` runs it on the leader.
 
 The leader empties a thin batch if its frames all fit in other batches and that frees lanes. Nothing is merged within ten seconds after a chain was
 displaced. `schedule` merges after every 200 freed seats, and at its end.

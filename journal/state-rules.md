@@ -59,7 +59,7 @@ A trial's returns lack the states that an abort would need, so a witness sets as
 A witness may miss the notice of an ending, so the keeper also has the ledger record it, in a new claim.
 
 A stage that can run only on its sink's host would have no witness on another machine. Admission then appends a **copy** to its spec (`model/state_copy.h`), a stage that the agents run themselves.
-It hands each result on unchanged, and its node is the only witness that the ledger lists. The leader gives the chains of release 0.5.0 theirs (`admission/late_copies.h`).
+It hands each result on unchanged, and its node is the only witness that the ledger lists. The leader gives the chains of release 0.5.0 theirs (`healing/late_copies.h`).
 
 The node of a timed spec is a witness only from shortly before its time. The sink's own host is none after the last frame of a spec that has been replaced.
 

@@ -17,7 +17,7 @@ The pilot's tracker runs on another server, which fits at its full size. With li
 
 ## Chains that 0.5.0 has admitted
 
-Their grants have neither room nor time for a second machine, so only a new spec can protect them. Once the upgrade is finished, the leader puts each again with the copy, as a client would (`admission/late_copies.h`).
+Their grants have neither room nor time for a second machine, so only a new spec can protect them. Once the upgrade is finished, the leader puts each again with the copy, as a client would (`healing/late_copies.h`).
 A refusal or a failed trial leaves the chain as it was. We had first left that to the owner, since nobody has ordered such a change. But a state that one failure ends is worse.
 
 **Tests.** `PinnedTrackerOfAnOlderRelease.N1331*`. The simulation's rule that no request takes effect twice now knows this one put.

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "../ledger/fixture.h"
-#include "admission/groomer.h"
+#include "healing/groomer.h"
 #include "job_pool/mirror.h"
 #include "model/chain_diff.h"
 #include "repair/service.h"
@@ -103,7 +103,7 @@ class Leader final : public CommandLog {
   Ledger& ledger_;
   job_pool::Pool pool_;
   Service service_;
-  admission::Groomer groomer_{*this, pool_};
+  healing::Groomer groomer_{*this, pool_};
   InlineWorkers workers_;
   std::deque<std::pair<Command, Done>> proposed_;
   Occupancy watched_{ledger_.tables().plant};

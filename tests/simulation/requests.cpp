@@ -4,8 +4,8 @@
 #include <span>
 
 #include "admission/plant_change.h"
-#include "admission/rebalance.h"
 #include "format/read.h"
+#include "healing/rebalance.h"
 #include "job_pool/mirror.h"
 #include "simulation/clients.h"
 #include "simulation/small_plant.h"
@@ -180,7 +180,7 @@ ledger::Command Clients::rebalance() {
   planner::Planner planner = job_pool::planner_for(tables);
   job_pool::Progress progress;
   return {ledger::Decide{.plant_version = tables.plant_version,
-                         .moves = admission::plan_rebalance(planner, tables, progress)}};
+                         .moves = healing::plan_rebalance(planner, tables, progress)}};
 }
 
 std::optional<ledger::Command> Clients::rare_command() {

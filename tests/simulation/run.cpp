@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "admission/healing.h"
+#include "healing/healing.h"
 #include "job_pool/mirror.h"
 #include "ledger/failures/drained_hosts.h"
 #include "replica/tally.h"
@@ -211,7 +211,7 @@ class Run {
     const Micros end = world_.now() + 30 * kSecond;
     while (std::ranges::any_of(record_.tables().sorted_chains(), is_worn)) {
       const GrantId next = record_.tables().next_grant;
-      if (!world_.run_until(admission::kWaitToRestore + kSecond, [&] { return record_.tables().next_grant != next; }))
+      if (!world_.run_until(healing::kWaitToRestore + kSecond, [&] { return record_.tables().next_grant != next; }))
         break;
       world_.require(world_.now() < end, "healing does not come to an end");
     }

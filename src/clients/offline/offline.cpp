@@ -10,11 +10,11 @@
 
 #include "admission/advice.h"
 #include "admission/make_room.h"
-#include "admission/merging.h"
 #include "base/check.h"
 #include "base/error.h"
 #include "format/read.h"
 #include "format/text.h"
+#include "healing/merging.h"
 
 namespace hollowmere::offline {
 namespace {
@@ -108,7 +108,7 @@ void Offline::play(std::span<const Event> scenario, bool together) {
   while (seats_freed_ > 0) merge();
 }
 
-std::size_t Offline::follow(admission::Itinerary itinerary) {
+std::size_t Offline::follow(healing::Itinerary itinerary) {
   std::size_t moves = 0;
   while (std::optional<ledger::Decide> wave = itinerary.next_wave(rehearsal_.ledger())) {
     moves += rehearsal_.apply({std::move(*wave)}).statuses.size();
@@ -116,9 +116,9 @@ std::size_t Offline::follow(admission::Itinerary itinerary) {
   return moves;
 }
 
-void Offline::heal(admission::Scope scope) {
+void Offline::heal(healing::Scope scope) {
   while (const std::size_t moves =
-             follow(admission::plan_healing(rehearsal_.planner(), tables(), scope, progress_).itinerary)) {
+             follow(healing::plan_healing(rehearsal_.planner(), tables(), scope, progress_).itinerary)) {
     tally_.healed += moves;
     rehearsal_.settle();
   }
@@ -127,27 +127,27 @@ void Offline::heal(admission::Scope scope) {
 void Offline::restore(const Event& event) {
   rehearsal_.set_homecoming(true);
   rehearsal_.restore(parts_of(event));
-  heal(admission::Scope::homecoming);
+  heal(healing::Scope::homecoming);
   rehearsal_.set_homecoming(false);
   rehearsal_.settle();
-  heals_at_ms_ = event.at_ms + static_cast<double>(admission::kWaitToRestore) / kMillisecond;
+  heals_at_ms_ = event.at_ms + static_cast<double>(healing::kWaitToRestore) / kMillisecond;
 }
 
 void Offline::heal_if_due(double now_ms) {
   if (!heals_at_ms_ || now_ms < *heals_at_ms_) return;
   heals_at_ms_.reset();
-  heal(admission::Scope::all);
+  heal(healing::Scope::all);
 }
 
 void Offline::merge() {
-  seats_freed_ = follow(admission::plan_merges(rehearsal_.planner(), tables(), progress_));
+  seats_freed_ = follow(healing::plan_merges(rehearsal_.planner(), tables(), progress_));
   tally_.merged += seats_freed_;
 }
 
 void Offline::note_change(const ChainPtr& before) {
   if (!before) return;
   const ChainPtr after = rehearsal_.ledger().find(before->id());
-  if (admission::frees_a_seat(before.get(), after ? *after : Chain{}) && ++seats_freed_ >= kSeatsBetweenMerges) merge();
+  if (healing::frees_a_seat(before.get(), after ? *after : Chain{}) && ++seats_freed_ >= kSeatsBetweenMerges) merge();
 }
 
 void Offline::retire(const std::string& id) {

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "admission/healing.h"
 #include "admission/plan_request.h"
 #include "client/changes.h"
+#include "healing/healing.h"
 #include "model/scenario.h"
 #include "offline/strategies.h"
 #include "repair/rehearsal.h"
@@ -72,9 +72,9 @@ class Offline {
   // After a chain has been changed or retired.
   void note_change(const ChainPtr& before);
   // Says how many moves were made.
-  std::size_t follow(admission::Itinerary itinerary);
+  std::size_t follow(healing::Itinerary itinerary);
   void merge();
-  void heal(admission::Scope scope);
+  void heal(healing::Scope scope);
   void heal_if_due(double now_ms);
   void restore(const Event& event);
   void fail(const Event& event);

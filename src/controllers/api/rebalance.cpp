@@ -1,6 +1,6 @@
 // POST /v1/rebalance.
 
-#include "admission/rebalance.h"
+#include "healing/rebalance.h"
 
 #include <fmt/format.h>
 #include <algorithm>
@@ -26,9 +26,9 @@ void answer(Call& call, Revision revision, std::vector<std::string> moved) {
 void go_on(Call& call, const WriteOptions& options, int round, std::vector<std::string> moved) {
   call.with_ledger([=, moved = std::move(moved)](Call& call, const ledger::View& view) {
     ledger::Decide decide{.plant_version = view->plant_version};
-    if (round < admission::kRebalanceRounds) {
+    if (round < healing::kRebalanceRounds) {
       planner::Planner planner = job_pool::planner_for(*view);
-      decide.moves = admission::plan_rebalance(planner, *view, *call.progress);
+      decide.moves = healing::plan_rebalance(planner, *view, *call.progress);
     }
     if (call.progress->abandoned) return answer(call, view->revision, moved);
     WriteOptions own = options;
@@ -49,7 +49,7 @@ void post_rebalance(Call& call) {
   const WriteOptions options = unconditional_options(call);
   if (!options.dry_run) return go_on(call, options, 0, {});
   call.with_ledger([](Call& call, const ledger::View& view) {
-    answer(call, view->revision, admission::rehearse_rebalance(*view, *call.progress));
+    answer(call, view->revision, healing::rehearse_rebalance(*view, *call.progress));
   });
 }
 

@@ -1,4 +1,4 @@
-#include "admission/shuffle.h"
+#include "healing/shuffle.h"
 
 #include <algorithm>
 #include <functional>
@@ -10,7 +10,7 @@
 #include "planner/grant_search.h"
 #include "repair/protect_again.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 // For one chain's sake, so many others may be asked to make way.
@@ -31,8 +31,8 @@ Shuffle::Mover& Shuffle::mover_of(std::string_view id) {
 }
 
 bool Shuffle::move(Mover& mover, Grants place, Purpose purpose) {
-  if (place.empty() || !book_all(planner_, place)) return false;
-  release_all(planner_, mover.place);
+  if (place.empty() || !admission::book_all(planner_, place)) return false;
+  admission::release_all(planner_, mover.place);
   Grants from = std::exchange(mover.place, place);
   moves_.push_back(
       {&mover,
@@ -77,14 +77,14 @@ bool Shuffle::make_way(Mover& mover) {
 // Often only a fallback is in the way, and the rest can stay.
 bool Shuffle::step_aside(Mover& mover) {
   const Spec& spec = *mover.chain->spec;
-  release_all(planner_, mover.place);
+  admission::release_all(planner_, mover.place);
   book(claimed_);
   Grants kept = mover.place;
   std::erase_if(kept, [&](const GrantPtr& grant) { return !fits({grant}); });
   if (spec.standby || kept.empty() || kept.front() != mover.place.front()) kept.clear();
   book(mover.place);
   Grants place = search(mover, spec, kept, [&](const Grants& found) { return fits(found); });
-  release_all(planner_, claimed_);
+  admission::release_all(planner_, claimed_);
   return move(mover, std::move(place), Purpose::yield);
 }
 
@@ -96,8 +96,8 @@ Shuffle::Grants Shuffle::search(const Mover& mover, const Spec& spec, const Gran
     std::ranges::copy_if(mover.place, std::back_inserter(hidden), is_hidden);
     planner::PlanOptions options{.protects = base};
     if (!mover.place.empty()) options.release_us = mover.place.front()->release_us;
-    release_all(planner_, hidden);
-    Grants place = try_plan(planner_, spec, options);
+    admission::release_all(planner_, hidden);
+    Grants place = admission::try_plan(planner_, spec, options);
     book(hidden);
     if (place.empty()) return place;
     place.insert(place.begin(), base.begin(), base.end());
@@ -149,7 +149,7 @@ std::vector<Shuffle::Mover*> Shuffle::rivals_of(const Grants& target) {
     for (const Chain* chain : holders_.in_any_order(resource)) consider(mover_of(chain->id()));
   }
   for (const Move& move : moves_) consider(*move.mover);
-  release_all(planner_, target);
+  admission::release_all(planner_, target);
   return rivals;
 }
 
@@ -162,21 +162,21 @@ Shuffle::Mover* Shuffle::in_the_way_of(const Grants& target) {
     const bool is_away = !chain.home.empty() && !ledger::is_same_place(mover->place, chain.home);
     return std::tuple(is_away, !mover->is_waiting, std::string_view(chain.id()));
   });
-  for (const Mover* mover : rivals) release_all(planner_, mover->place);
+  for (const Mover* mover : rivals) admission::release_all(planner_, mover->place);
   auto next = rivals.begin();
   Mover* blocker = nullptr;
-  if (book_all(planner_, target)) {
-    while (next != rivals.end() && book_all(planner_, (*next)->place)) ++next;
+  if (admission::book_all(planner_, target)) {
+    while (next != rivals.end() && admission::book_all(planner_, (*next)->place)) ++next;
     if (next != rivals.end()) blocker = *next;
-    release_all(planner_, target);
+    admission::release_all(planner_, target);
   }
   for (; next != rivals.end(); ++next) book((*next)->place);
   return blocker;
 }
 
 bool Shuffle::fits(const Grants& grants) {
-  const bool is_booked = book_all(planner_, grants);
-  if (is_booked) release_all(planner_, grants);
+  const bool is_booked = admission::book_all(planner_, grants);
+  if (is_booked) admission::release_all(planner_, grants);
   return is_booked;
 }
 
@@ -187,7 +187,7 @@ void Shuffle::book(const Grants& grants) {
 void Shuffle::undo_to(std::size_t count) {
   for (; moves_.size() > count; moves_.pop_back()) {
     const auto& [mover, leg, lacked] = moves_.back();
-    release_all(planner_, leg.to);
+    admission::release_all(planner_, leg.to);
     book(mover->place = leg.from);
     mover->lacks = lacked;
   }
@@ -207,14 +207,14 @@ std::vector<Itinerary::Leg> Shuffle::in_waves() {
       for (const GrantPtr& grant : leg->to) can_go &= planner_.book(grant);
       leg->wave = can_go || leg == waiting.front() ? wave : wave + 1;
     }
-    for (const Itinerary::Leg* leg : waiting) release_all(planner_, leg->wave == wave ? leg->from : leg->to);
+    for (const Itinerary::Leg* leg : waiting) admission::release_all(planner_, leg->wave == wave ? leg->from : leg->to);
     std::erase_if(waiting, [&](const Itinerary::Leg* leg) { return leg->wave == wave; });
   }
   for (const Itinerary::Leg& leg : std::views::reverse(legs)) {
-    release_all(planner_, leg.to);
+    admission::release_all(planner_, leg.to);
     book(leg.from);
   }
   return legs;
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

@@ -1,15 +1,15 @@
-#include "admission/healing.h"
+#include "healing/healing.h"
 
 #include <algorithm>
 #include <functional>
 
 #include "admission/make_room.h"
-#include "admission/shuffle.h"
+#include "healing/shuffle.h"
 #include "ledger/failures/home.h"
 #include "model/protection.h"
 #include "repair/protect_again.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 using job_pool::Grants;
@@ -135,8 +135,8 @@ class Search {
 
   bool make_room_for(Mover& mover) {
     const ledger::Put put{.spec = mover.chain->spec, .refusal = make_refusal(Reason::no_room, "")};
-    Request request{.decide = {.steps = {put}}};
-    if (!make_room(planner_, shuffle_.holders(), request, progress_)) return false;
+    admission::Request request{.decide = {.steps = {put}}};
+    if (!admission::make_room(planner_, shuffle_.holders(), request, progress_)) return false;
     std::ranges::stable_sort(request.decide.moves, {}, &ledger::Move::wave);
     for (ledger::Move& move : request.decide.moves) {
       // A chain that no failure has touched never gives way.
@@ -192,4 +192,4 @@ Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Sc
   return Search(planner, tables, progress).run(scope);
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

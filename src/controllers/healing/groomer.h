@@ -3,12 +3,12 @@
 #include <absl/container/flat_hash_set.h>
 #include <string>
 
-#include "admission/itinerary.h"
+#include "healing/itinerary.h"
 #include "job_pool/pool.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 
 // Moves running chains in the background, an itinerary at a time: to heal the plant (healing.h), and to merge
 // thinned-out batches (merging.h). Every controller notes what has happened, so that a new leader can go on; only the
@@ -63,4 +63,4 @@ class Groomer {
   std::uint64_t openings_ = 0;
 };
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

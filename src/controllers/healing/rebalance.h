@@ -9,7 +9,7 @@
 #include "ledger/tables.h"
 #include "planner/planner.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 
 // The room that one round frees can be used only by the next.
 inline constexpr int kRebalanceRounds = 8;
@@ -21,4 +21,4 @@ std::vector<ledger::Move> plan_rebalance(planner::Planner& planner, const ledger
 // The ids that all rounds would move, once for each move.
 std::vector<std::string> rehearse_rebalance(const ledger::Tables& tables, job_pool::Progress& progress);
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

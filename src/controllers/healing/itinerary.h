@@ -8,7 +8,7 @@
 #include "job_pool/job.h"
 #include "ledger/ledger.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 
 // Moves that no request waits for, made a wave at a time. It keeps no room for the later waves, so whoever else wants
 // that room gets it.
@@ -38,4 +38,4 @@ class Itinerary {
   std::uint64_t plant_version_ = 0;
 };
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

@@ -1,4 +1,4 @@
-#include "admission/rebalance.h"
+#include "healing/rebalance.h"
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
@@ -10,8 +10,10 @@
 #include "model/walk.h"
 #include "repair/rehearsal.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
+
+using job_pool::Grants;
 
 // A chain goes to an idler node only if that is still idler by this share of its lanes afterwards.
 constexpr double kIdlerBy = 0.2;
@@ -44,7 +46,7 @@ class Round {
       close_hole(*chain);
       ++progress_.done;
     }
-    for (const ledger::Move& move : moves_) release_all(planner_, move.grants);
+    for (const ledger::Move& move : moves_) admission::release_all(planner_, move.grants);
     return std::move(moves_);
   }
 
@@ -53,7 +55,7 @@ class Round {
 
   // The busiest node gives up one chain at a time, and only the nodes that are idle enough for it are left open.
   void spread() {
-    const Holders holders(tables_);
+    const admission::Holders holders(tables_);
     ByLoad sources;
     for (NodeIndex node = 0; node < plant_.nodes().size(); ++node) {
       if (plant_.capacity(node_resource(node)) > 0 && tables_.health[node_part(node)].takes_grants())
@@ -68,7 +70,7 @@ class Round {
       if (open.empty()) break;
       for (const Chain* chain : holders.of(node_resource(node))) {
         if (!is_free_to_move(*chain) || !tried.insert(chain).second) continue;
-        if (!consider(*chain, try_plan(planner_, *chain->spec))) continue;
+        if (!consider(*chain, admission::try_plan(planner_, *chain->spec))) continue;
         sources.emplace(load_of(node_resource(node)), node);
         for (const ResourceIndex resource : measured(moves_.back().grants, true)) {
           const NodeIndex target = index_of_resource(resource);
@@ -95,9 +97,10 @@ class Round {
     exchange(present, {});
     const bool is_packed = cost_of(resources).holes >= holes + static_cast<double>(resources.size());
     exchange({}, present);
-    if (is_packed || consider(chain, try_plan(planner_, *chain.spec)) || present.size() > 1) return;
+    if (is_packed || consider(chain, admission::try_plan(planner_, *chain.spec)) || present.size() > 1) return;
     if (chain.spec->protection != Protection::none) return;  // bound to its nodes, it would need no fallback
-    if (!chain.spec->stages.empty()) consider(chain, try_plan(planner_, pinned_to(*chain.spec, *present.front())));
+    if (!chain.spec->stages.empty())
+      consider(chain, admission::try_plan(planner_, pinned_to(*chain.spec, *present.front())));
   }
 
   // Makes the move if it is worth it.
@@ -219,4 +222,4 @@ std::vector<std::string> rehearse_rebalance(const ledger::Tables& tables, job_po
   return moved;
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

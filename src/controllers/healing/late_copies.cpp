@@ -1,4 +1,4 @@
-#include "admission/late_copies.h"
+#include "healing/late_copies.h"
 
 #include <algorithm>
 #include <utility>
@@ -6,7 +6,7 @@
 #include "admission/add_copy.h"
 #include "ledger/grants/state_rules.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 constexpr Micros kLookEvery = 250 * kMillisecond;
@@ -25,7 +25,7 @@ bool is_at_rest(const ledger::Ledger& ledger, const Chain& chain, Micros plant_n
 
 }  // namespace
 
-std::optional<Write> LateCopies::next(const ledger::Ledger& ledger, Micros plant_now) {
+std::optional<admission::Write> LateCopies::next(const ledger::Ledger& ledger, Micros plant_now) {
   const ledger::Tables& tables = ledger.tables();
   if (!has_work_ || is_asking_ || plant_now < next_look_us_) return std::nullopt;
   next_look_us_ = plant_now + kLookEvery;
@@ -39,12 +39,12 @@ std::optional<Write> LateCopies::next(const ledger::Ledger& ledger, Micros plant
     const auto tried = tried_us_.find(chain->id());
     if (tried != tried_us_.end() && tried->second >= chain->changed_us && plant_now < tried->second + kRestAfterRefusal)
       return;
-    if (SpecPtr spec = witnessed_by_copy(tables, *chain->spec)) put = {std::move(spec), chain->revision};
+    if (SpecPtr spec = admission::witnessed_by_copy(tables, *chain->spec)) put = {std::move(spec), chain->revision};
   });
   if (!put) return std::nullopt;
   is_asking_ = true;
   tried_us_[put->spec->id] = plant_now;
-  return Write{.command = {ledger::Decide{.steps = {std::move(*put)}}}, .bulk = true};
+  return admission::Write{.command = {ledger::Decide{.steps = {std::move(*put)}}}, .bulk = true};
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

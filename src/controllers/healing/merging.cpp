@@ -1,4 +1,4 @@
-#include "admission/merging.h"
+#include "healing/merging.h"
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -13,9 +13,10 @@
 #include "model/walk.h"
 #include "planner/grant_search.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
+using job_pool::Grants;
 using Leg = Itinerary::Leg;
 
 // A round is one log entry, and every move in it is work for the agents.
@@ -70,7 +71,7 @@ class Round {
   Round(planner::Planner& planner, const ledger::Tables& tables) : planner_(planner), tables_(tables) {}
   ~Round() {
     clean_up([this] {
-      for (const Leg& leg : legs_) release_all(planner_, leg.to);
+      for (const Leg& leg : legs_) admission::release_all(planner_, leg.to);
     });
     closing().clear();
   }
@@ -106,7 +107,7 @@ class Round {
       for (const Leg& leg : std::span(legs_).subspan(earlier)) note_seats(*leg.to.front());
       return true;
     }
-    for (; legs_.size() > earlier; legs_.pop_back()) release_all(planner_, legs_.back().to);
+    for (; legs_.size() > earlier; legs_.pop_back()) admission::release_all(planner_, legs_.back().to);
     closing().pop_back();
     return false;
   }
@@ -120,12 +121,12 @@ class Round {
     const std::size_t errand = legs_.size();
     const std::int64_t before = planner_.search().bookings().lane_slots_booked();
     for (const Chain* chain : chains) {
-      Grants grants = try_plan(planner_, *chain->spec);
-      if (grants.empty() || !book_all(planner_, grants)) return false;
+      Grants grants = admission::try_plan(planner_, *chain->spec);
+      if (grants.empty() || !admission::book_all(planner_, grants)) return false;
       legs_.push_back(
           {chain->id(), chain->spec_revision, grants_of(*chain), std::move(grants), Purpose::merge, errand});
     }
-    const Unbooked gone(planner_, old);
+    const admission::Unbooked gone(planner_, old);
     const std::int64_t taken = party.slots * (tables_.plant->timing().slots() / party.place.period);
     return static_cast<double>(before - planner_.search().bookings().lane_slots_booked()) >=
            kLeastGain * static_cast<double>(taken);
@@ -158,4 +159,4 @@ bool frees_a_seat(const Chain* before, const Chain& after) {
          });
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

@@ -1,4 +1,4 @@
-#include "admission/rebalance.h"
+#include "healing/rebalance.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 #include "job_pool/mirror.h"
 #include "support/small_plant.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 using namespace hollowmere::testing;
@@ -51,4 +51,4 @@ TEST(Rebalance, KeepsEachStageOfAGraphOnItsOwnNode) {
 }
 
 }  // namespace
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "fixture.h"
+#include "../repair/fixture.h"
 #include "ledger/failures/home.h"
 
 namespace hollowmere::repair {

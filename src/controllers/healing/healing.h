@@ -2,11 +2,11 @@
 
 // Undoes what failures have left behind, by moves that lose no cycle.
 
-#include "admission/itinerary.h"
+#include "healing/itinerary.h"
 #include "job_pool/progress.h"
 #include "planner/planner.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 
 // A part that has come back may fail again at once. So moves that only shorten a path or a gap wait for this long.
 inline constexpr Micros kWaitToRestore = 2 * kSecond;
@@ -27,4 +27,4 @@ struct Healing {
 Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
                      job_pool::Progress& progress);
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

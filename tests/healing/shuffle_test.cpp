@@ -1,9 +1,9 @@
-#include "admission/shuffle.h"
+#include "healing/shuffle.h"
 
-#include "bench.h"
+#include "../admission/bench.h"
 #include "repair/protect_again.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 using namespace hollowmere::testing;
@@ -14,7 +14,7 @@ TEST(Shuffle, N623AChainIsOfferedNoPlaceThatLeavesItUnprotected) {
   for (std::int32_t deadline_us = 20'000; deadline_us <= 80'000; deadline_us += 5'000) {
     Layout layout = small_layout();
     layout.links[link_to(kEdgeC)].delay_us = 10'000;
-    Bench bench(layout);
+    admission::Bench bench(layout);
     Spec spec = chain_spec("c");
     spec.protection = Protection::edge;
     spec.survival_us = 10'000;
@@ -36,4 +36,4 @@ TEST(Shuffle, N623AChainIsOfferedNoPlaceThatLeavesItUnprotected) {
 }
 
 }  // namespace
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

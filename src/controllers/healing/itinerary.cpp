@@ -1,11 +1,11 @@
-#include "admission/itinerary.h"
+#include "healing/itinerary.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <algorithm>
 
 #include "ledger/failures/home.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 bool is_at(const ledger::Ledger& ledger, const Itinerary::Leg& leg, const job_pool::Grants& place) {
@@ -47,4 +47,4 @@ std::optional<ledger::Decide> Itinerary::next_wave(const ledger::Ledger& ledger)
   return decide;
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

@@ -1,14 +1,14 @@
-#include "admission/groomer.h"
+#include "healing/groomer.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "admission/healing.h"
-#include "admission/merging.h"
 #include "admission/plan_request.h"
+#include "healing/healing.h"
+#include "healing/merging.h"
 #include "ledger/failures/home.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 namespace {
 
 // A freed seat is often taken again soon, and then nobody needs to move.
@@ -138,7 +138,7 @@ void Groomer::propose_wave(const ledger::Ledger& ledger) {
   if (!wave) return;
   is_proposing_ = true;
   // The hold keeps new requests off the room until the ledger has the moves.
-  const job_pool::Hold hold = pool_.hold(grants_of(*wave));
+  const job_pool::Hold hold = pool_.hold(admission::grants_of(*wave));
   log_.propose({std::move(*wave)}, [this, hold](const ledger::CommitResult& result) {
     is_proposing_ = false;
     if (!result.outcome.statuses.empty()) return;
@@ -148,4 +148,4 @@ void Groomer::propose_wave(const ledger::Ledger& ledger) {
   });
 }
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing

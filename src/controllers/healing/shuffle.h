@@ -8,10 +8,10 @@
 #include <vector>
 
 #include "admission/holders.h"
-#include "admission/itinerary.h"
+#include "healing/itinerary.h"
 #include "planner/planner.h"
 
-namespace hollowmere::admission {
+namespace hollowmere::healing {
 
 // Tries out moves on a planner, as if each were over before the next began. A chain holds its old place and its new one
 // while it moves, so on a full plant the order is the whole problem.
@@ -38,7 +38,7 @@ class Shuffle {
   Shuffle(planner::Planner& planner, const ledger::Tables& tables);
 
   [[nodiscard]] const std::vector<ChainPtr>& chains() const { return chains_; }
-  [[nodiscard]] const Holders& holders() const { return holders_; }
+  [[nodiscard]] const admission::Holders& holders() const { return holders_; }
   Mover& mover_of(std::string_view id);
 
   // The moves from now on belong together.
@@ -73,7 +73,7 @@ class Shuffle {
 
   planner::Planner& planner_;
   const ledger::Tables& tables_;
-  const Holders holders_;
+  const admission::Holders holders_;
   const std::vector<ChainPtr> chains_;
   absl::node_hash_map<std::string_view, Mover> movers_;
   std::vector<Move> moves_;
@@ -85,4 +85,4 @@ class Shuffle {
   absl::flat_hash_set<const Mover*> stuck_;
 };
 
-}  // namespace hollowmere::admission
+}  // namespace hollowmere::healing
