@@ -124,6 +124,8 @@ add_long_seeds(passive_two_seconds 100 --passive --drills
                      "fault: link_one_way" "chains revoked" "chains checked two seconds after their path failed")
 add_long_seeds(passive_states 40 --passive --states --with attached
                REACH "results that went on with the state of the last" "frames that followed one of another host")
+add_long_seeds(passive_regions 40 --passive --regions
+               REACH "regions judged one by one" "chains that were kept and said unheard")
 add_long_seeds(passive_haste 40 --passive --haste REACH "gaps held against gap_us")
 add_long_seeds(passive_bad_links 40 --passive --bad-links
                REACH "chains that left a bad link" "fault: a hosted device or its cable")

@@ -1,5 +1,8 @@
 #include <array>
+#include <set>
 
+#include "model/hosted.h"
+#include "model/probes.h"
 #include "model/timers.h"
 #include "simulation/scenes.h"
 
@@ -14,19 +17,51 @@ constexpr Micros kPromise = 2 * kSecond;
 void silence(const Scene& scene, Kind kind, NodeIndex first, NodeIndex count, std::vector<PartIndex>& silent) {
   for (NodeIndex number = first; number < first + count; ++number) {
     const NodeIndex cell = number % cells_of(scene.plant());
-    for (const NodeIndex node : {switch_of(cell), edge_of(cell)}) scene.breakdowns.inflict(kind, node);
-    for (NodeIndex node = 0; node < kNodesInCell; ++node) silent.push_back(node_part(switch_of(cell) + node));
+    for (NodeIndex node = switch_of(cell); node < switch_of(cell) + kNodesInCell; ++node) {
+      // Only a device that lives in its switch's agent falls silent with that.
+      if (why_it_runs_no_agent(scene.plant(), node) || has_own_agent(scene.plant(), node))
+        scene.breakdowns.inflict(kind, node);
+      silent.push_back(node_part(node));
+    }
   }
 }
 
-bool has_witness(const Plant& plant, const Chain& chain, const std::vector<PartIndex>& silent) {
+// The nodes that an agent outside `silent` watches across passive switches: by a probe, or along any chain's segment.
+std::set<NodeIndex> watched_nodes(const Scene& scene, const std::vector<PartIndex>& silent) {
+  const Plant& plant = scene.plant();
+  std::vector<Way> ways(probes_of(plant).all().begin(), probes_of(plant).all().end());
+  for (const ChainPtr& chain : scene.record.tables().sorted_chains()) {
+    for (const Holding& holding : chain->grants) {
+      for (const Segment& segment : segments_of(holding.grant->hops)) {
+        if (const std::optional<Way> way = way_of(plant, segment)) ways.push_back(*way);
+      }
+    }
+  }
+  std::set<NodeIndex> watched;
+  for (const Way& way : ways) {
+    const std::array ends{plant.from(way.first), plant.to(way.last)};
+    if (std::ranges::all_of(ends, [&](NodeIndex end) { return std::ranges::count(silent, node_part(end)) > 0; }))
+      continue;
+    watched.insert(ends[0]);
+    for (const ResourceIndex link : links_of(plant, way)) watched.insert(plant.to(link));
+  }
+  return watched;
+}
+
+bool has_witness(const Plant& plant, const Chain& chain, const std::vector<PartIndex>& silent,
+                 const std::set<NodeIndex>& watched) {
   const auto is_heard = [&](NodeIndex node) { return std::ranges::count(silent, node_part(node)) == 0; };
+  const auto is_heard_by_cable = [&](const Plant::Port& port) {
+    return !plant.is_paced(port.out) && is_heard(port.to);
+  };
   return std::ranges::any_of(chain.grants, [&](const Holding& holding) {
     return any_part(plant, *holding.grant, [&](PartIndex part) {
       if (is_link_part(part)) return false;
+      if (plant.is_hosted(index_of_part(part)))
+        return std::ranges::any_of(plant.nodes()[index_of_part(part)].hosts, is_heard);
       // A device falls silent with its agent, so the neighbours of that one see it too.
       const NodeIndex node = plant.home(index_of_part(part));
-      return is_heard(node) || std::ranges::any_of(plant.ports(node), is_heard, &Plant::Port::to);
+      return is_heard(node) || watched.contains(node) || std::ranges::any_of(plant.ports(node), is_heard_by_cable);
     });
   });
 }
@@ -58,10 +93,11 @@ void play_at_once(const Scene& scene, Kind kind) {
   std::vector<PartIndex> silent;
   const NodeIndex first = world.below(cells);
   silence(scene, kind, first, static_cast<NodeIndex>(world.between(cells / 2 + 1, cells)), silent);
+  const std::set<NodeIndex> watched = watched_nodes(scene, silent);
   world.run_for(kPromise);
   for (const ChainPtr& was : before) {
     const ChainPtr chain = scene.status(was->id());
-    if (!has_witness(scene.plant(), *was, silent)) {
+    if (!has_witness(scene.plant(), *was, silent, watched)) {
       // One that was moving keeps either the old grant or the new.
       const auto kept = std::ranges::find_first_of(chain->grants, was->grants, {}, &Holding::id, &Holding::id);
       world.require(chain->state == State::running && kept != chain->grants.end(),
