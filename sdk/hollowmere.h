@@ -146,8 +146,8 @@ enum { HM_OLDEST_FRAME_S = 1800, HM_PUSH_PATIENCE_US = 2000000 };
  * takes over as fast. */
 enum { HM_LOOK_EVERY_US = 200 };
 /* A stage whose turns follow each other closely stays awake after its answer, since waking it would delay the next:
- * for as long as its turn took, within these bounds. When that was in vain, it sleeps until so many more turns have
- * come as soon. */
+ * for as long as its turn took, and for what earlier waits have left of that, within these bounds. When that was in
+ * vain, it sleeps until so many more turns have come as soon. */
 enum { HM_LEAST_LINGER_US = 50, HM_MOST_LINGER_US = 500, HM_TURNS_TO_LINGER_AGAIN = 4 };
 
 struct hm_attach_record {
@@ -275,6 +275,7 @@ struct hm_post {
 struct hm_habit {
   int64_t began_us; /* the last turn */
   int64_t soon_us;  /* a turn before then is close behind that; 0 unless a stage has had it */
+  int64_t left_us;  /* of the last wait */
   int sleeps_left;
 };
 
@@ -815,7 +816,8 @@ static inline int hm_ms_until_(int64_t end_us) {
 static inline void hm_begin_wait_(struct hm_habit* self, int64_t now_us) {
   const int64_t took_us = now_us - self->began_us;
   const int64_t least_us = HM_LEAST_LINGER_US, most_us = HM_MOST_LINGER_US;
-  self->soon_us = now_us + (took_us < least_us ? least_us : took_us > most_us ? most_us : took_us);
+  const int64_t wait_us = (took_us < least_us ? least_us : took_us) + self->left_us;
+  self->soon_us = now_us + (wait_us > most_us ? most_us : wait_us);
 }
 
 static inline int hm_lingers_(const struct hm_habit* self) {
@@ -826,7 +828,8 @@ static inline int hm_lingers_(const struct hm_habit* self) {
 static inline void hm_learn_(struct hm_habit* self) {
   self->began_us = hm_now_us();
   if (self->soon_us == 0) return;
-  if (self->began_us < self->soon_us) {
+  self->left_us = self->began_us < self->soon_us ? self->soon_us - self->began_us : 0;
+  if (self->left_us > 0) {
     self->sleeps_left -= self->sleeps_left > 0;
   } else if (self->sleeps_left == 0) {
     self->sleeps_left = HM_TURNS_TO_LINGER_AGAIN;

@@ -590,11 +590,11 @@ class _Habit:
 
     def __init__(self) -> None:
         self.soon_us = 0  # a turn before then is close behind the last; 0 unless a stage has had that
-        self.began_us = self.sleeps_left = 0
+        self.began_us = self.left_us = self.sleeps_left = 0
 
     def begin_wait(self) -> None:
         at_us = now_us()
-        self.soon_us = at_us + min(max(at_us - self.began_us, _LEAST_LINGER_US), _MOST_LINGER_US)
+        self.soon_us = at_us + min(max(at_us - self.began_us, _LEAST_LINGER_US) + self.left_us, _MOST_LINGER_US)
 
     def lingers(self) -> bool:
         return not self.sleeps_left and now_us() < self.soon_us
@@ -602,7 +602,8 @@ class _Habit:
     def learn(self) -> None:
         self.began_us = now_us()
         if self.soon_us:
-            is_close = self.began_us < self.soon_us
+            self.left_us = max(0, self.soon_us - self.began_us)
+            is_close = self.left_us > 0
             self.sleeps_left = max(0, self.sleeps_left - 1) if is_close else self.sleeps_left or _TURNS_TO_LINGER_AGAIN
             self.soon_us = 0
 

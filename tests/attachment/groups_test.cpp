@@ -54,6 +54,10 @@ class Groups : public ::testing::Test, public Rig {
     pollfd watched{program.socket, POLLIN};
     return ::poll(&watched, 1, 0) == 1;
   }
+  [[nodiscard]] bool has_rung() const {
+    pollfd watched{agent->descriptor(), POLLIN};
+    return ::poll(&watched, 1, 0) == 1;
+  }
 
   hm_group group{};
   hm_turn turn{};
@@ -75,6 +79,47 @@ TEST_F(Groups, OneBellWakesAThreadForAllThatIsDueAlsoBeyondTheBoardsQueue) {
     const Events events = poll();
     EXPECT_EQ(std::ranges::count(events.done, Cause::none, &Done::cause), due);
   }
+}
+
+TEST_F(Groups, AWatchedBoardRingsNoMoreAndAnAnswerBeforeTheWatchEndsIsNotLost) {
+  join(2);
+  const auto answer = [&](std::uint64_t tag) {
+    call(source(0), tag);
+    EXPECT_EQ(serve().size(), 1);
+  };
+  agent->begin_watch();
+  answer(0);
+  EXPECT_THAT(poll().done, ElementsAre(Field(&Done::tag, 0)));
+  // More than its credit for bells.
+  for (std::uint64_t tag = 1; tag < 2'000; ++tag) {
+    answer(tag);
+    ASSERT_FALSE(has_rung());
+    ASSERT_THAT(agent->look(now).done, ElementsAre(Field(&Done::tag, tag)));
+  }
+  answer(0);
+  agent->flush();
+  EXPECT_EQ(agent->next_poll(), kLongAgo);
+  EXPECT_THAT(poll().done, ElementsAre(Field(&Done::cause, Cause::none)));
+  answer(1);
+  EXPECT_TRUE(has_rung());
+}
+
+TEST_F(Groups, AWatchedStageIsHeardAtOnceOrRingsAfterItHasBeenAsked) {
+  const Program stage{Role::stage, "edge", "surface"};
+  ASSERT_TRUE(hm_group_add(&group, &open(stage)));
+  attach_all(*agent, 1);
+  agent->begin_watch();
+  call(stage, 0);
+  EXPECT_FALSE(agent->stage_has_answered());
+  serve();
+  EXPECT_FALSE(agent->ask_stages_for_bells());
+  EXPECT_THAT(poll().done, ElementsAre(Field(&Done::tag, 0)));
+  call(stage, 1);
+  EXPECT_TRUE(agent->ask_stages_for_bells());
+  EXPECT_FALSE(has_rung());
+  serve();
+  EXPECT_TRUE(has_rung());
+  EXPECT_THAT(agent->look(now, true).done, ElementsAre(Field(&Done::tag, 1)));
 }
 
 TEST_F(Groups, ATurnMayStayOpenWhileOthersAreServed) {

@@ -33,6 +33,10 @@ using attachment::Attachments;
 constexpr Micros kRetryAfter = 200;
 // Timers that are due are served for so long before the sockets are read again.
 constexpr Micros kLongestStretch = 200;
+// Until a sleep is longer than this the thread counts as busy, and spares itself and the groups their bells.
+constexpr Micros kShortSleep = 100;
+// A busy thread passes its report on at this interval. The control side reads it only in its own rounds.
+constexpr Micros kBetweenReports = 500;
 // A stall that ends before the thread was due to wake does not show, so it never sleeps for longer.
 constexpr Micros kLongestSleep = micros(timers::kHungAfter) / 10;
 // The core stays awake for so long after a timer is due, by when the thread has set its next.
@@ -51,7 +55,7 @@ bool ask_for_exact_timers() {
 
 template <class Item>
 void move_to(std::vector<Item>& all, std::vector<Item>& more) {
-  std::ranges::move(more, std::back_inserter(all));
+  all.insert(all.end(), std::make_move_iterator(more.begin()), std::make_move_iterator(more.end()));
   more.clear();
 }
 
@@ -104,12 +108,14 @@ class Runner final : private carrier::Host, private carrier::Network {
       const Micros late_us = now - std::exchange(due_, now);
       if (programs_ != nullptr && late_us > micros(timers::kTick)) programs_->excuse(Duration(late_us));
       socket_.poll(now);
-      if (programs_ != nullptr && (ready.programs || micros(programs_->next_poll()) <= now))
-        carrier_.on_programs(programs_->poll(host_time(now)), now);
-      carrier_.on_programs(std::exchange(unanswered_, {}), now);
-      for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) at = monotonic_now();
+      hear_programs(ready.programs, now);
+      for (Micros at = monotonic_now(); carrier_.step(at) && at < now + kLongestStretch;) {
+        at = monotonic_now();
+        if (programs_ != nullptr && programs_->stage_has_answered())
+          carrier_.on_programs(programs_->look(host_time(at), true), at);
+      }
       carrier_.flush();
-      exchange_mail();
+      if (has_mail_ || now >= reported_ + kBetweenReports) exchange_mail(now);
       // One at a time, so that a large table holds up no frame.
       if (!orders_.empty()) obey_next();
     }
@@ -123,6 +129,22 @@ class Runner final : private carrier::Host, private carrier::Network {
     bool inlets = false;
   };
 
+  void hear_programs(bool are_readable, Micros now) {
+    if (programs_ != nullptr) programs_->begin_watch();
+    attachment::Events events = programs_ == nullptr ? std::exchange(unanswered_, {})
+                                : are_readable || micros(programs_->next_poll()) <= now
+                                    ? programs_->poll(host_time(now))
+                                    : programs_->look(host_time(now));
+    if (!events.empty()) carrier_.on_programs(std::move(events), now);
+  }
+
+  // Returns until when it may still sleep.
+  Micros leave_programs(Micros until, Micros now) {
+    if (until > now + kShortSleep) programs_->flush();
+    until = std::min(until, micros(programs_->next_poll()));
+    return until > now && programs_->ask_stages_for_bells() ? until : now;
+  }
+
   void make_way_for_loop() {
     const Micros now = monotonic_now();
     if (!mailbox_.loop.look(now) || now - rested_ < kWorkBetweenRests) return;
@@ -133,12 +155,14 @@ class Runner final : private carrier::Host, private carrier::Network {
   Ready wait() {
     make_way_for_loop();
     Micros until = carrier_.next_step();
-    if (programs_ != nullptr && until > monotonic_now()) programs_->flush();
-    const Micros now = monotonic_now();
-    if (programs_ != nullptr) until = std::min(until, micros(programs_->next_poll()));
+    Micros now = monotonic_now();
+    if (until > now + kShortSleep && has_report()) exchange_mail(now);
+    if (!orders_.empty() || !unanswered_.empty()) until = now;
+    if (programs_ != nullptr) until = leave_programs(until, now);
+    if (until <= now && now < polled_ + kLongestStretch / 2) return {};
+    now = monotonic_now();
     until = std::min({until, socket_.next_poll(now), mailbox_.loop.next_look()});
     if (has_mail_ || has_report()) until = std::min(until, now + kRetryAfter);
-    if (!orders_.empty() || !unanswered_.done.empty() || !unanswered_.taken.empty()) until = now;
     const Micros wait_us = std::clamp<Micros>(until - now, 0, kLongestSleep);
     due_ += wait_us;
     const timespec timeout{wait_us / kSecond, wait_us % kSecond * 1'000};
@@ -148,7 +172,8 @@ class Runner final : private carrier::Host, private carrier::Network {
                                    {socket_.side_descriptor(now), POLLIN},
                                    {socket_.inlets_descriptor(), POLLIN}}};
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
-    if (const Micros woke = monotonic_now(); woke - now >= kRest) rested_ = woke;
+    polled_ = monotonic_now();
+    if (polled_ - now >= kRest) rested_ = polled_;
     return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0,
             watched[4].revents != 0};
   }
@@ -162,10 +187,11 @@ class Runner final : private carrier::Host, private carrier::Network {
            !report.testimonies.empty() || !report.host_words.empty() || !report.silences.empty() || report.vacated != 0;
   }
 
-  void exchange_mail() {
+  void exchange_mail(Micros now) {
     const std::unique_lock lock(mailbox_.mutex, std::try_to_lock);
     if (!lock) return;
     has_mail_ = false;
+    reported_ = now;
     std::ranges::move(std::exchange(mailbox_.orders, {}), std::back_inserter(orders_));
     carrier::Report& news = carrier_.report();
     CarrierThread::Report& all = mailbox_.report ? *mailbox_.report : mailbox_.report.emplace();
@@ -259,6 +285,8 @@ class Runner final : private carrier::Host, private carrier::Network {
   Micros due_ = kNever;          // the next round, unless the thread is held up
   std::uint32_t overflows_ = 0;  // of which the carrier has been told
   Micros rested_ = 0;
+  Micros polled_ = 0;  // its sockets
+  Micros reported_ = 0;
   KeepAwake keep_awake_;
   carrier::Carrier carrier_;
 };

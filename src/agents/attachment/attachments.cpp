@@ -43,8 +43,6 @@ constexpr std::size_t kMostProcesses = 10'000;
 constexpr std::size_t kMostStrangers = 128;
 // Attaching makes and maps two files. A program that does it in a loop must get only a small share of the thread.
 constexpr Duration kBetweenAccepts{kMillisecond};
-// Waking a thread costs the waker up to 15 us, so a busy agent collects a group's news for so long.
-constexpr Duration kBellsWait{500};
 constexpr Duration kBetweenWarnings{kSecond};
 // A process that takes longer to answer its welcome hangs.
 constexpr auto kToGetReady = std::chrono::seconds(1);
@@ -128,7 +126,7 @@ class Attachments::State {
 
   // Answers are read first, so that an agent which woke late does not blame a program that was on time.
   void poll(HostTime now) {
-    if (now >= ring_by_) flush();
+    if (now >= bells.next_ring()) bells.ring();
     if (now >= accept_again_) {
       CHECK(watch(EPOLL_CTL_MOD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
       accept_again_ = kNoTime;
@@ -145,7 +143,9 @@ class Attachments::State {
       // A forked child may keep the socket open. This way the last answers are still read, and then its end.
       (event.data.u64 & kExit) != 0 ? void(shutdown(socket, SHUT_RD)) : read(socket, now);
     }
-    for (const std::shared_ptr<Board>& board : std::exchange(unheard_, {})) read_board(*board, now);
+    bells.end_watch(false, unheard_);
+    for (const std::shared_ptr<Board>& board : std::exchange(unheard_, {})) read_board(*board, false, now);
+    look(now, false);
     if (knocks) accept(now);
     std::vector<Entries::iterator> due;
     for (auto one = by_expiry_.begin(); one != by_expiry_.end() && one->first.first <= now; ++one)
@@ -154,23 +154,22 @@ class Attachments::State {
       entry->second.crew->expire(now);
       settle(entry);
     }
-    plan_bells(now);
+    bells.plan(now);
+  }
+
+  void look(HostTime now, bool stages_only) {
+    bells.for_each_answered(stages_only, [&](Board& board) { read_board(board, false, now); });
+    bells.plan(now);
   }
 
   void flush() {
-    for (const std::shared_ptr<Board>& board : unrung_) board->ring();
-    unrung_.clear();
-    ring_by_ = kNoTime;
-  }
-  void plan_bells(HostTime now) {
-    if (!unrung_.empty()) ring_by_ = std::min(ring_by_, now + kBellsWait);
+    bells.ring();
+    bells.end_watch(true, unheard_);
   }
 
   [[nodiscard]] HostTime next_poll() const {
-    const bool has_news = !events.done.empty() || !events.presence.empty() || !events.taken.empty() ||
-                          !events.pushes.empty() || !unheard_.empty();
-    if (has_news) return kLongAgo;
-    return std::min({by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_, ring_by_});
+    if (!events.empty() || !unheard_.empty()) return kLongAgo;
+    return std::min({by_expiry_.empty() ? kNoTime : by_expiry_.begin()->first.first, accept_again_, bells.next_ring()});
   }
 
   // Follows every change of a crew.
@@ -213,6 +212,7 @@ class Attachments::State {
 
   Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   Events events;
+  Bells bells;
   Entries entries;
 
  private:
@@ -288,9 +288,9 @@ class Attachments::State {
   }
 
   // A board that has been written over is of no use to any of its members.
-  void read_board(Board& board, HostTime now) {
+  void read_board(Board& board, bool has_rung, HostTime now) {
     answering_.clear();
-    const bool is_sound = board.take(answering_);
+    const bool is_sound = board.take(answering_, has_rung);
     for (const int socket : answering_)
       is_sound ? read_ring(connections_.at(socket), now)
                : refuse(socket, "it has rung for answers that it does not owe", now);
@@ -335,7 +335,7 @@ class Attachments::State {
     Crew& crew = *(*connection.entry)->second.crew;
     if (std::holds_alternative<Bell>(request)) {
       if (!connection.board) throw InputError("it rang, but has no ring");
-      return read_board(*std::shared_ptr(connection.board), now);
+      return read_board(*std::shared_ptr(connection.board), true, now);
     }
     if (std::holds_alternative<Watch>(request)) return void(connection.process->watches_path = true);
     if (const auto* push = std::get_if<PushRequest>(&request)) return take_push(connection, *push);
@@ -372,8 +372,7 @@ class Attachments::State {
     forget_if_unused(connection.board_number);
     if (!board) return std::nullopt;
     connection.board_number = ready.board;
-    // A lane stands still until its process wakes.
-    return Ring::Seat{board, ready.member, (*connection.entry)->first.role == Role::stage ? nullptr : &unrung_};
+    return Ring::Seat{board, ready.member, &bells, (*connection.entry)->first.role == Role::stage};
   }
 
   void forget_if_unused(std::uint64_t board) {
@@ -460,8 +459,6 @@ class Attachments::State {
   const std::int64_t identity_ = std::int64_t{std::random_device()()} << 31 ^ monotonic_now();
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<Board>> boards_;  // that are in use or on offer, by number
   std::uint64_t boards_made_ = 0;
-  Unrung unrung_;
-  HostTime ring_by_ = kNoTime;
   std::vector<std::shared_ptr<Board>> unheard_;  // whose bell may have been lost
   std::vector<int> answering_;
   std::vector<epoll_event> readable_;
@@ -487,6 +484,18 @@ Events Attachments::poll(HostTime now) {
 }
 
 void Attachments::flush() { state_->flush(); }
+void Attachments::begin_watch() { state_->bells.begin_watch(); }
+bool Attachments::stage_has_answered() const { return state_->bells.stage_has_answered(); }
+
+Events Attachments::look(HostTime now, bool stages_only) {
+  state_->look(now, stages_only);
+  return std::exchange(state_->events, {});
+}
+
+bool Attachments::ask_stages_for_bells() {
+  state_->bells.ask_stages();
+  return !stage_has_answered();
+}
 
 void Attachments::excuse(Duration stall) {
   for (auto& [program, entry] : state_->entries) entry.crew->excuse(stall);
@@ -506,7 +515,7 @@ void Attachments::call(const Program& program, Turn turn, HostTime now) {
   if (entry == state_->entries.end()) return state_->events.done.push_back({.tag = turn.tag, .cause = Cause::absent});
   static_cast<Workers&>(*entry->second.crew).call(std::move(turn), now);
   state_->settle(entry);
-  state_->plan_bells(now);
+  state_->bells.plan(now);
 }
 
 void Attachments::announce_turns(const Program& source, HostTime first) {
@@ -528,7 +537,7 @@ void Attachments::deliver(const Program& sink, Result result, HostTime now) {
   if (entry == state_->entries.end()) return state_->events.taken.push_back({result.tag, Cause::absent});
   static_cast<Reader&>(*entry->second.crew).deliver(std::move(result), now);
   state_->settle(entry);
-  state_->plan_bells(now);
+  state_->bells.plan(now);
 }
 
 bool Attachments::renew_lease(const Program& sink, PlantTime from, HostTime lease) {

@@ -159,6 +159,11 @@ struct Events {
   std::vector<Presence> presence;
   std::vector<Taken> taken;
   std::vector<Push> pushes;
+
+  [[nodiscard]] bool empty() const {
+    return done.empty() && overruns.empty() && unanswered.empty() && presence.empty() && taken.empty() &&
+           pushes.empty();
+  }
 };
 
 // How much of a program's memory its frames will fill.
@@ -194,7 +199,18 @@ class Attachments {
   [[nodiscard]] HostTime next_poll() const;
   Events poll(HostTime now);
   // A thread that serves several programs is woken for its sources and sinks only by this, or else by the next poll().
+  // It also ends a watch, so ask for next_poll() after it.
   void flush();
+
+  // For a caller that is busy, and would be slowed down by bells. After this, answers may come without one, so it must
+  // call look() in short intervals, and flush() before it sleeps for long.
+  void begin_watch();
+  [[nodiscard]] bool stage_has_answered() const;
+  // As poll(), but it reads no socket and ends nothing that is overdue.
+  Events look(HostTime now, bool stages_only = false);
+  // Before a short sleep. False if a stage has answered, and the caller should not sleep.
+  bool ask_stages_for_bells();
+
   // The agent has stood still for so long, and its programs may have too. That time makes none of them hang.
   void excuse(Duration stall);
 

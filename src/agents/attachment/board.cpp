@@ -50,13 +50,20 @@ void Board::ring() {
   unrung_.clear();
 }
 
-bool Board::take(std::vector<int>& sockets) {
+void Board::ask_for_bell() {
+  hm_queue& queue = shared().to_agent;
+  std::atomic_ref(queue.awaited).store(std::atomic_ref(queue.written).load());
+}
+
+bool Board::has_answers() const { return std::atomic_ref(shared().to_agent.written).load() != read_; }
+
+bool Board::take(std::vector<int>& sockets, bool has_rung) {
   hm_queue& queue = shared().to_agent;
   const std::atomic_ref written(queue.written);
-  std::atomic_ref(queue.awaited).store(written.load());
+  if (!watch) ask_for_bell();
   const std::uint32_t from = std::exchange(read_, written.load());
   const std::uint32_t count = read_ - from;
-  credit_ -= std::int64_t{count} + 1;
+  credit_ -= std::int64_t{count} + (has_rung ? 1 : 0);
   for (std::uint32_t at = from; at != read_ && count < HM_QUEUE_LENGTH; ++at) {
     const auto socket = sockets_.find(std::atomic_ref(queue.members[at % HM_QUEUE_LENGTH]).load());
     if (socket != sockets_.end()) sockets.push_back(socket->second);

@@ -7,6 +7,7 @@
 #include <sys/types.h>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "attachment/arena.h"
@@ -30,9 +31,19 @@ class Board {
   // Wakes the thread, if it sleeps.
   void ring();
 
-  // Gives the sockets of the members that may have answered, and asks for a bell with the next answer. Returns false,
+  // With the next answer.
+  void ask_for_bell();
+  [[nodiscard]] bool has_answers() const;
+  // Gives the sockets of the members that may have answered, and asks for a bell unless it is watched. Returns false,
   // and gives all, if the thread says far more than it has been asked.
-  bool take(std::vector<int>& sockets);
+  bool take(std::vector<int>& sockets, bool has_rung);
+
+  // While the agent looks for its answers by itself (bells.h).
+  struct Watch {
+    bool has_stage = false;
+    bool is_idle = false;
+  };
+  std::optional<Watch> watch;
 
  private:
   [[nodiscard]] hm_board& shared() const { return *reinterpret_cast<hm_board*>(memory_.data()); }

@@ -195,7 +195,7 @@ Buffer Process::output_of(const Loan& loan, std::size_t length) const {
   Buffer made = loan.output.first(length);
   if (outputs_->offset_of(loan.output, room_to_keep())) return made;
   Buffer copy(length);
-  std::ranges::copy(made.bytes(), copy.data());
+  copy.fill(0, made.bytes());
   return copy;
 }
 

@@ -31,9 +31,7 @@ void Ring::send(std::uint8_t slot, const hm_agent_record& record) {
   shared().order[sent_++ % HM_MOST_FRAMES] = slot;
   if (record.frames_after > 0) return;
   std::atomic_ref(shared().sent).store(sent_, std::memory_order_release);
-  const bool is_first = seat_.board->announce(seat_.member, sent_ - std::exchange(shown_, sent_));
-  if (seat_.unrung == nullptr || seat_.board->size() == 1) return seat_.board->ring();
-  if (is_first) seat_.unrung->push_back(seat_.board);
+  seat_.bells->announce(seat_.board, seat_.member, sent_ - std::exchange(shown_, sent_), seat_.is_for_stage);
 }
 
 std::optional<Answer> Ring::answer_to(std::uint8_t slot, std::uint64_t number) const {

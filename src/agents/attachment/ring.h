@@ -7,14 +7,10 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
 
-#include "attachment/board.h"
+#include "attachment/bells.h"
 
 namespace hollowmere::attachment {
-
-// The boards whose threads have yet to be woken.
-using Unrung = std::vector<std::shared_ptr<Board>>;
 
 class Ring {
  public:
@@ -22,7 +18,8 @@ class Ring {
   struct Seat {
     std::shared_ptr<Board> board;
     std::uint16_t member = 0;
-    Unrung* unrung = nullptr;  // null if the thread is to be woken at once
+    Bells* bells = nullptr;
+    bool is_for_stage = false;
   };
 
   // `post` is the process's hm_post.

@@ -68,8 +68,9 @@ const StageState* find_state(const StageStates& states, std::uint64_t key) {
 attachment::Buffer with_states(const attachment::Buffer& made, const StageStates& states) {
   const std::string encoded = encode(states);
   attachment::Buffer payload(made.size() + encoded.size() + kLengthBytes);
-  std::byte* end = std::ranges::copy(made.bytes(), payload.data()).out;
-  end = std::ranges::copy(std::as_bytes(std::span(encoded)), end).out;
+  payload.fill(0, made.bytes());
+  payload.fill(made.size(), std::as_bytes(std::span(encoded)));
+  std::byte* const end = payload.data() + made.size() + encoded.size();
   boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(end), encoded.size());
   return payload;
 }

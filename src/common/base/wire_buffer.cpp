@@ -6,7 +6,8 @@
 
 namespace hollowmere {
 
-void WireBuffer::bytes(std::string_view text) { at_ = std::ranges::copy(text, room_for(text.size())).out; }
+// GCC 12 makes std::ranges::copy a loop over single bytes.
+void WireBuffer::bytes(std::string_view text) { at_ = std::copy_n(text.data(), text.size(), room_for(text.size())); }
 
 void WireBuffer::field(std::uint32_t number, double value) {
   char* at = put_varint(room_for(kLongestVarint + sizeof value), key(number, protozero::pbf_wire_type::fixed64));
