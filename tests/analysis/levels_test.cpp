@@ -105,6 +105,17 @@ TEST_F(PortLevels, ASmallMessageWaitsForOneLargeFrameAtMost) {
             with(pictures).levels().queues().stay_us(trunk(1), QueueClass::large));
 }
 
+// A cable that is no faster than the port cannot fill it, in whatever classes its frames come.
+TEST_F(PortLevels, TwoClassesThatShareTheirCableFitTheMemoryOfOne) {
+  std::vector<GrantPtr> grants{segment(0, 1, 5'000)};
+  const std::int64_t alone = with(grants).levels().queues().fill(trunk(0)).memory_bytes;
+  for (int loop = 0; loop < 20; ++loop) grants.push_back(segment(0, 1, 10, kMaxQueueUs, QueueClass::small));
+  plant = ring(alone);
+  Occupancy booked(plant);
+  for (const GrantPtr& grant : grants) EXPECT_TRUE(booked.book(grant));
+  EXPECT_FALSE(booked.book(segment(5, 2, 10, kMaxQueueUs, QueueClass::small)));
+}
+
 TEST_F(PortLevels, BurstsThatStayTogetherDoNotGrowFromPortToPort) {
   std::vector<GrantPtr> grants;
   for (std::uint32_t from = 0; from < 4; ++from) grants.push_back(segment(from, 5 - from, 2'500));

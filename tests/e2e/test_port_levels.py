@@ -114,6 +114,23 @@ class Levels(harness.TestCase):
             stays.append(self.play(plant, chains)["longest_stay"])
         self.assertTrue(0.5 < max(stays) <= 1, stays)
 
+    def test_no_packet_is_dropped_in_the_least_memory_and_some_are_in_two_thirds_of_it(self):
+        dropped = {1: 0, 2 / 3: 0}
+        for plant, chains in [make(seed) for make in (circling, along_a_line) for seed in range(6)]:
+            self.tighten(plant, chains)
+            ports = Ports(plant)
+            for status in chains:
+                ports.enter(status)
+            least = ports.least_memories()
+            for share in dropped:
+                for node in plant["nodes"]:
+                    if node.get("passive") and least[node["id"]]:
+                        node["port_buffer_bytes"] = max(int(share * least[node["id"]]), 3 * 1542)
+                self.assertEqual(bool(list(faults_of(plant, {"chains": chains}))), share < 1)
+                dropped[share] += self.play(plant, chains)["dropped"]
+        self.assertEqual(dropped[1], 0)
+        self.assertGreater(dropped[2 / 3], 0)
+
     def test_one_microsecond_less_is_a_fault_in_either_class(self):
         plant, chains = funnel("small")
         self.tighten(plant, chains)

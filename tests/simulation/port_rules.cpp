@@ -165,6 +165,23 @@ double backlog_of(const std::vector<Feed>& feeds, double service_rate) {
   return most;
 }
 
+// Of two classes together, whose streams share their cables.
+double backlog_of_both(const Plant& plant, ResourceIndex link, const Port& port, Outputs& outputs) {
+  Inputs streams;
+  std::map<Input, Feed> cables;
+  for (const auto& [queue, inputs] : port.classes) {
+    for (const auto& [input, own] : inputs) {
+      const Feed feed = feed_of(plant, input, queue, own, outputs);
+      streams[input].insert(streams[input].end(), own.begin(), own.end());
+      Line& even = cables.try_emplace(input, Feed{&streams[input], {0, 0}, feed.cable}).first->second.even;
+      even = {even.bytes + feed.even.bytes, even.rate + feed.even.rate};
+    }
+  }
+  std::vector<Feed> feeds;
+  for (const auto& [input, feed] : cables) feeds.push_back(feed);
+  return backlog_of(feeds, static_cast<double>(plant.capacity(link)) / plant.timing().slot_us);
+}
+
 // Raises the port's levels and outputs to what its streams can cause, and gives the most bytes that wait in it. A small
 // frame waits for a large one that has begun, and a large one for all small ones.
 double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Levels& levels, Outputs& outputs) {
@@ -190,7 +207,8 @@ double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Le
     before += all.bytes;
     service_rate -= all.rate;
   }
-  return most;
+  if (port.classes.size() == 1) return most;
+  return std::min(most, backlog_of_both(plant, link, port, outputs) + static_cast<double>(other_bytes(plant, link)));
 }
 
 // It rises for as long as any of them does.

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <functional>
 #include <utility>
 
 #include "model/keep_alives.h"
@@ -114,7 +115,7 @@ std::vector<PortDraw> merged_draws(std::span<const Flow> flows) {
 void Queues::Arrivals::add(const Input& input, std::int32_t sign) {
   if (input.rate == 0) return;
   rate += sign * input.rate;
-  const std::int64_t burst = std::min(input.burst_bytes, input.joint_burst_bytes.value_or(INT64_MAX));
+  const std::int64_t burst = input.burst();
   burst_bytes += sign * burst;
   const Corner corner{burst - input.line_burst_bytes, input.line_rate - input.rate};
   const bool is_held_back = corner.bytes > 0 && corner.rate > 0;
@@ -228,6 +229,36 @@ Queues::Fill Queues::fill_of(ResourceIndex port, const Arrivals& large, const Ar
   return fill;
 }
 
+// Both classes come over the same cables, so their bursts cannot all come at once. Bounding them together takes a look
+// at every input, so it is done only for a port that is overfull without it. That one then counts as full, so that no
+// release can raise its switch's sum.
+std::int64_t Queues::memory_of_both_classes(const Port& port, std::int64_t apart_bytes, const PortDraw& draw,
+                                            const Input& changed) const {
+  if (apart_bytes == 0 || !plant_->layout().packets.has_small_class()) return apart_bytes;
+  const std::int64_t limit = port_buffer_bytes(plant_->nodes()[plant_->from(draw.port)]);
+  if (apart_bytes <= limit) return apart_bytes;
+  absl::InlinedVector<std::pair<ResourceIndex, Input>, 8> cables;
+  const auto add = [&](ResourceIndex link, const Input& input) {
+    auto* cable = std::ranges::find(cables, link, &std::pair<ResourceIndex, Input>::first);
+    if (cable == cables.end()) return void(cables.emplace_back(link, input));
+    Input& both = cable->second;
+    both.rate += input.rate;
+    both.burst_bytes = both.burst() + input.burst();
+    both.joint_burst_bytes.reset();
+    std::ranges::transform(both.bytes_by_step, input.bytes_by_step, both.bytes_by_step.begin(), std::plus());
+  };
+  if (changed.rate > 0) add(draw.input, changed);
+  for (const QueueClass one : kQueueClasses) {
+    for (std::size_t place = 0; place < port[one].links.size(); ++place) {
+      if (changed.rate == 0 || one != draw.queue_class || port[one].links[place] != draw.input)
+        add(port[one].links[place], port[one].inputs[place]);
+    }
+  }
+  Arrivals arrivals;
+  for (const auto& [link, input] : cables) arrivals.add(input, 1);
+  return std::clamp(fill_of(draw.port, arrivals, {}).memory_bytes, limit, apart_bytes);
+}
+
 // Takes the draw's input out of the arrivals until the next refresh(), so that many draws can change for the price of
 // one.
 Queues::Input& Queues::open_input(Queue& queue, const PortDraw& draw) {
@@ -304,6 +335,7 @@ void Queues::refresh(ResourceIndex index) {
   }
   Fill& fill = fills_[index_of_resource(index)][side_of(index)];
   const Fill before = std::exchange(fill, fill_of(index, port.large.arrivals, port.small.arrivals));
+  fill.memory_bytes = memory_of_both_classes(port, fill.memory_bytes, {.port = index}, {});
   memory_bytes_[plant_->from(index)] += fill.memory_bytes - before.memory_bytes;
   for (const QueueClass one : kQueueClasses) {
     fill.keep_alives += port[one].keep_alives;
@@ -380,6 +412,7 @@ Queues::Fill Queues::fill_with(const PortDraw& more, const PortDraw& less) const
   const Fill& before = both[side_of(more.port)];
   Fill fill = more.queue_class == QueueClass::small ? fill_of(more.port, port.large.arrivals, arrivals)
                                                     : fill_of(more.port, arrivals, port.small.arrivals);
+  fill.memory_bytes = memory_of_both_classes(port, fill.memory_bytes, more, input);
   fill.allowed_us = before.allowed_us;
   fill.keep_alives = before.keep_alives + more.keep_alives - less.keep_alives;
   fill = with_surroundings(more.port, fill, both);

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -143,6 +144,8 @@ class Queues {
     bool operator==(const Corner&) const = default;
   };
   struct Input {
+    [[nodiscard]] std::int64_t burst() const { return std::min(burst_bytes, joint_burst_bytes.value_or(INT64_MAX)); }
+
     std::int64_t rate = 0;
     std::int64_t burst_bytes = 0;
     std::optional<std::int64_t> joint_burst_bytes;  // another bound on that, if it is fed whole
@@ -186,6 +189,9 @@ class Queues {
   Input& open_input(Queue& queue, const PortDraw& draw);
   void add_to(Input& input, const PortDraw& draw, std::int32_t sign) const;
   [[nodiscard]] Fill fill_of(ResourceIndex port, const Arrivals& large, const Arrivals& small) const;
+  // `changed` stands for the input over which `draw` comes, if it has a rate.
+  [[nodiscard]] std::int64_t memory_of_both_classes(const Port& port, std::int64_t apart_bytes, const PortDraw& draw,
+                                                    const Input& changed) const;
   [[nodiscard]] Service service_of(ResourceIndex port, QueueClass queue, const Arrivals& small) const;
   [[nodiscard]] static std::int64_t backlog_bytes(const Arrivals& arrivals, std::int64_t capacity);
   [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t capacity,

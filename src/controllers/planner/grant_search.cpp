@@ -72,8 +72,7 @@ bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, boo
   bookings_.focus(spec, filter.spares_batches);
   costs_.open(spec, filter, aim);
   if (!filter.empty && aim != Aim::any) costs_.set_horizon();
-  return (!thorough && router_.find(spec, false, route_, hints_.keeps_to_share ? hints_ : Hints())) ||
-         router_.find(spec, true, route_);
+  return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
 }
 
 const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool thorough) {
@@ -205,7 +204,6 @@ void GrantSearch::find_offer(const Spec& spec, SearchFilter filter, SearchResult
 }
 
 void GrantSearch::try_hints(const Spec& spec, SearchFilter filter, SearchResult& result) {
-  if (hints_.keeps_to_share) return;
   bookings_.focus(spec, filter.spares_batches);
   costs_.forget_strikes();
   costs_.open(spec, filter, Aim::cheap);

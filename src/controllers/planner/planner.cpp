@@ -228,7 +228,7 @@ class Planner::Impl {
 
   // The options are dropped one by one, the phase first.
   Plan plan_with_hosts(const Spec& spec, const PlanOptions& options) {
-    search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share, options.keeps_to_share});
+    search_.set_hints({options.near.get(), std::max(options.shares, 1U), options.share});
     if (!options.protects.empty()) return plan_protection(search_, spec, options.protects);
     if (!options.alone && !options.twin) return plan_whole(spec, options);
     Spec plain = spec;

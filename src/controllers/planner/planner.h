@@ -43,7 +43,6 @@ struct PlanOptions {
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search
   std::uint32_t shares = 1;  // in each district, prefer the edge nodes of one of so many shares
   std::uint32_t share = 0;
-  bool keeps_to_share = false;  // in every try, and not only in a first one
 };
 
 // Proven grants that fit together, to be booked in this order: a grant, its standby or second copy if the spec asks for

@@ -18,7 +18,6 @@ struct Hints {
   const Grant* near = nullptr;
   std::uint32_t shares = 1;
   std::uint32_t share = 0;
-  bool keeps_to_share = false;  // as in PlanOptions
 };
 
 // Chooses a chain's nodes and links together, by their cost. It searches outward from the source, one layer after

@@ -86,6 +86,7 @@ class Ports:
         self._frame = self._cabling.full_frame
         self._crossings = {}  # by link
         self._rates = {}  # by port and class
+        self._held = {}  # by port: the most bytes
         self._segments = []
         self._passing = defaultdict(list)  # port -> each segment that passes it, with the port's place in that
 
@@ -171,9 +172,13 @@ class Ports:
         return min(most, even)
 
     def _worst(self, port, levels, outputs, backlog):
-        """For each class in use. A small frame waits for a large one that has begun, and a large one for all small."""
-        worst, served = {}, self._limits[port]
-        first = self._cabling.links[port[0]].get("other_bytes", self._frame)
+        """For each class in use, and the most bytes that the port holds.
+
+        A small frame waits for a large one that has begun, and a large one for all small. But the two classes together
+        wait only for foreign bytes, and no cable brings them faster than its speed.
+        """
+        worst, served, cables = {}, self._limits[port], defaultdict(list)
+        first = foreign = self._cabling.links[port[0]].get("other_bytes", self._frame)
         for queue, flows in self._flows(port, levels).items():
             if inputs := [self._input(before, queue, some, outputs) for before, some in flows.items()]:
                 waits_for = max(first, self._frame) if queue == "small" else first
@@ -182,7 +187,14 @@ class Ports:
                 spread = (waits_for + self._frame) / served + self._crossings[port[0]] / self._slot_us
                 worst[queue] = Worst(ahead, ceil(ahead * self._slot_us / served), burst + rate * spread - ROUNDING)
                 first, served = first + burst, served - rate
-        return worst
+                for before, one in zip(flows, inputs):
+                    cables[before].append(one)
+        ahead = max(one.ahead for one in worst.values())
+        if len(worst) > 1:
+            both = [Input([flow for one in own for flow in one.flows], sum(one.burst for one in own),
+                          sum(one.rate for one in own), own[0].head, own[0].line, inf) for own in cables.values()]
+            ahead = min(ahead, backlog(port, both, self._limits[port]) + foreign - ROUNDING)
+        return worst, ahead + self._frame
 
     def _rate_faults(self):
         """Each flow between agents takes its keep-alives in each 10 ms of both directions, and 5% stays free."""
@@ -211,29 +223,28 @@ class Ports:
                 if stay_us > allowed_us:
                     yield f"link {link} from {at} can hold a frame for {stay_us} us"
 
-    def _memory_faults(self, worst):
+    def _memory_faults(self):
         memory = Counter()
-        for (link, at), queues in worst.items():
-            node, held = self._cabling.nodes[at], max(one.ahead for one in queues.values()) + self._frame
+        for (link, at), held in self._held.items():
             memory[at] += held
-            if held > node.get("port_buffer_bytes", inf):
+            if held > self._cabling.nodes[at].get("port_buffer_bytes", inf):
                 yield f"link {link} from {at} can queue {held:.0f} bytes"
         for at, held in memory.items():
             if held > self._cabling.nodes[at].get("buffer_bytes", inf):
                 yield f"switch {at} can queue {held:.0f} bytes"
 
     def _queue_faults(self, backlog, levels):
-        worst, outputs, stale = {}, Counter(), set(self._passing)
+        self._held, outputs, stale = {}, Counter(), set(self._passing)
         while stale:
             for port in [port for port in self._passing if port in stale]:
                 stale.remove(port)
-                worst[port] = self._worst(port, levels, outputs, backlog)
-                for queue, (_, stay_us, output) in worst[port].items():
+                worst, self._held[port] = self._worst(port, levels, outputs, backlog)
+                for queue, (_, stay_us, output) in worst.items():
                     if stay_us > levels[port, queue] or output > outputs[port, queue] + 0.01:
                         levels[port, queue], outputs[port, queue] = max(stay_us, levels[port, queue]), output
                         stale.update(later for segment, place in self._passing[port]
                                      for later in segment.ports[place + 1:])
-            if faults := [*self._time_faults(levels), *self._memory_faults(worst)]:
+            if faults := [*self._time_faults(levels), *self._memory_faults()]:
                 return list(dict.fromkeys(faults))
         return []
 
@@ -248,3 +259,11 @@ class Ports:
         assert not self.faults()
         self._queue_faults(self._backlog_of_frames, levels := Counter())
         return [sum(levels[port, segment.queue] for port in segment.ports) for segment in self._segments]
+
+    def least_memories(self):
+        """By node, the least `port_buffer_bytes` that it could state. There must be no fault."""
+        self.least_allowances()
+        memories = Counter()
+        for (_, at), held in self._held.items():
+            memories[at] = max(memories[at], ceil(held))
+        return memories
