@@ -86,6 +86,7 @@ void Levels::unbook(Load& load) {
 // one overbooked port does not overbook the whole plant.
 void Levels::follow_levels(Load& load, bool is_booked) {
   absl::InlinedVector<Micros, 64> lags(load.draws.size());
+  draws_followed_ += std::ssize(lags);
   for (Path& path : load.paths) {
     const Flow& flow = path.flow;
     Micros stay_us = 0;

@@ -55,6 +55,8 @@ class Levels {
   void recheck();
   // The first limit that those further flows of the chain would pass. Leaves everything as it was.
   [[nodiscard]] std::optional<Obstacle> obstacle_to(ChainKey chain, std::span<const Flow> more);
+  // How often a draw's lag has been worked out so far. That is most of the work of moving levels.
+  [[nodiscard]] std::int64_t draws_followed() const { return draws_followed_; }
 
   // Whether the port passes a limit, or its level adds to a queue or a segment's stay that does.
   [[nodiscard]] bool is_overbooked(ResourceIndex port) const;
@@ -132,6 +134,7 @@ class Levels {
   std::vector<Load*> stale_;
   std::vector<ResourceIndex> may_fall_;
   std::vector<Move> moves_;  // of the present trial
+  std::int64_t draws_followed_ = 0;
   bool is_put_off_ = false;
   bool has_shrunk_ = false;  // something has been taken away, so not all levels need be the least
   absl::flat_hash_set<const Path*> overdrawn_;
