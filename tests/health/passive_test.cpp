@@ -222,6 +222,28 @@ TEST_F(PassiveRing, ADeadDeviceStaysFailedWhenAHostReturnsThatHasYetToMissIt) {
   EXPECT_TRUE(rig.all_is_healthy()) << rig.story;
 }
 
+// N2780
+TEST_F(PassiveRing, ADeadDeviceStaysFailedWhileANewLeaderAwaitsTheHostThatMissesIt) {
+  PassiveRig& rig = start();
+  const NodeIndex witness = cabling.layout.nodes[kCamera].hosts.front();
+  rig.broken = {node_part(server(2))};
+  rig.devices_answer_pings = true;
+  rig.pass(2s);
+  rig.broken.insert(node_part(kCamera));
+  rig.pass(2s);
+  ASSERT_EQ(rig.node(kCamera), Condition::failed);
+  rig.broken = {node_part(kCamera)};
+  rig.out_of_touch = {witness};
+  rig.restart_leader();
+  for (int step = 0; step < 20; ++step) {
+    rig.pass(10ms);
+    ASSERT_EQ(rig.node(kCamera), Condition::failed) << rig.story;
+  }
+  rig.out_of_touch.clear();
+  rig.pass(2s);
+  EXPECT_EQ(rig.node(kCamera), Condition::failed) << rig.story;
+}
+
 // N1617
 TEST_F(PassiveRing, ADeadDeviceHasFailedThoughAnotherFailureCutsItsStretchToOneHost) {
   const NodeIndex far_switch = cabling.add_switch();

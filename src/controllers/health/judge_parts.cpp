@@ -487,7 +487,7 @@ class Evaluation {
   // Agents without a controller cannot learn a new process's key, so the keep-alives must have stopped with
   // `last_word`, and not with a restart of the host.
   [[nodiscard]] bool is_of_the_last_host(const KnownWay& stretch, PlantTime last_word) const {
-    const NodeIndex host = stretch.ends[plant_.is_hosted(stretch.ends[0]) ? 1 : 0];
+    const NodeIndex host = passive_->words.host_of(stretch);
     const Testimony& own = evidence_.of(host);
     const WayWord& pings = passive_->words.of(stretch);
     if (!is_alive(host) || !pings.passes() || own.sent() - plant_time(own.regained_us) < timers::kOverdueAfter)
@@ -583,7 +583,10 @@ class Evaluation {
   [[nodiscard]] bool is_missed_by_a_host(NodeIndex device) const {
     return std::ranges::any_of(probes_of(plant_).stretches_at(device), [&](const Way& name) {
       const KnownWay& way = *passive_->words.ways().find(name);
-      return passive_->words.of(way).is_silent() && is_silent(own_silence(way).condition) &&
+      const WayWord& word = passive_->words.of(way);
+      // The ledger's word stands for a host that has yet to answer the roll call.
+      const bool is_missed = word.kind == WayWord::none ? is_awaited(passive_->words.host_of(way)) : word.is_silent();
+      return is_missed && is_silent(own_silence(way).condition) &&
              (worst_part(way).condition < Condition::doubted || is_silent(present(node_part(device)).condition));
     });
   }
@@ -632,7 +635,7 @@ class Evaluation {
     for (const Way& name : probes_of(plant_).stretches_at(device)) {
       const KnownWay& way = *passive_->words.ways().find(name);
       if (passive_->words.of(way).passes()) return false;
-      const NodeIndex host = way.ends[way.ends[0] == device ? 1 : 0];
+      const NodeIndex host = passive_->words.host_of(way);
       const LinkReport* report = is_heard(host) ? report_on(evidence_, way, host) : nullptr;
       is_unanswered |= report != nullptr && is_long_unanswered(*report);
     }

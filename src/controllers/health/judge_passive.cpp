@@ -458,7 +458,8 @@ class Inquiry {
     const WayWord& word = cut != surely_cut_.end() ? cut->second : words_.of(way);
     const Condition worst = worst_of(way.parts);
     if (word.kind == WayWord::none) {
-      const bool has_witnesses = !way.is_stretch && way.settled_uses > 0 && !has_lost_end(way);
+      const bool is_word_due = way.is_stretch ? evidence_.awaits(words_.host_of(way), now_) : way.settled_uses > 0;
+      const bool has_witnesses = is_word_due && !has_lost_end(way);
       return has_witnesses ? was : judge_unused_way(way.name, was);
     }
     if (word.kind == WayWord::degraded && worst < Condition::degraded) return {Condition::degraded, now_};

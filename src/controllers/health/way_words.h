@@ -40,6 +40,9 @@ class WayWords {
   WayWords(const WaysInUse& ways, const Evidence& evidence, PlantTime now, Duration alarm_delay);
 
   [[nodiscard]] const WaysInUse& ways() const { return ways_; }
+  [[nodiscard]] NodeIndex host_of(const KnownWay& stretch) const {
+    return stretch.ends[ways_.plant().is_hosted(stretch.ends[0]) ? 1 : 0];
+  }
   [[nodiscard]] const WayWord& of(const KnownWay& way) const;
   // How often `of` has been called, which measures the work of a judgement.
   [[nodiscard]] std::size_t readings() const { return readings_; }
