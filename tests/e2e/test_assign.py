@@ -44,9 +44,9 @@ class Assign(harness.TestCase):
     def test_spread_trees_hold_what_one_tree_does_not_and_validate_says_so(self):
         before = self.write("before.json", self.in_one_tree())
         self.assertLess(run_json("schedule", before, self.chains)["chains"], len(CHAINS))
-        self.assertIn("`assign` would help", run("validate", before, "-f", self.chains).stdout)
+        self.assertIn("`assign` would help", run("validate", before, self.chains).stdout)
         self.assertEqual(run_json("schedule", self.out, self.chains)["chains"], len(CHAINS))
-        self.assertNotIn("assign", run("validate", self.out, "-f", self.chains).stdout)
+        self.assertNotIn("assign", run("validate", self.out, self.chains).stdout)
 
     def test_validate_names_the_small_class_for_a_tight_loop_beside_pictures(self):
         one_class = self.write("before.json", self.in_one_tree())

@@ -53,7 +53,9 @@ PlantPtr load_plant_file(const std::string& path) {
 }
 
 client::Changes load_chain_files(const Arguments& arguments, const Plant& plant) {
-  client::Changes changes = client::load_changes(arguments.list("--file"), plant);
+  std::vector<std::string> paths = arguments.list("--file");
+  if (arguments.takes("CHAINS")) std::ranges::copy(arguments.list("CHAINS"), std::back_inserter(paths));
+  client::Changes changes = client::load_changes(paths, plant);
   std::map<std::string, std::string> first_users;
   for (const client::Change& change : changes.list) {
     if (!change.spec) continue;

@@ -71,8 +71,8 @@ int validate(const Arguments& arguments) {
   say("The plant is valid: {} and {}; {} of {} in the hyperperiod.", counted(plant->nodes().size(), "node"),
       counted(plant->links().size(), "link"), counted(plant->timing().slots(), "slot"),
       duration_text(plant->timing().slot_us));
-  if (arguments.has("--file"))
-    say("So is what -f gives: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
+  if (arguments.has("--file") || arguments.has("CHAINS"))
+    say("So are the chain files: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
   name_assign_if_it_helps(*plant, changes);
   name_small_class_if_it_helps(*plant, changes);
   return kOk;
@@ -82,7 +82,9 @@ const Registration kValidate({
     "Offline",
     "validate",
     "List the mistakes in a plant and in chain files; -o json prints the plant as one JSON document",
-    {{"PLANT", "The plant's file", Option::required}, {"-f,--file", "Chain files, as for `apply`", Option::list}},
+    {{"PLANT", "The plant's file", Option::required},
+     {"CHAINS", "Chain files, as for `apply`", Option::list},
+     {"-f,--file", "The same", Option::list}},
     validate,
 });
 
