@@ -99,7 +99,7 @@ class Verdicts : public ::testing::Test {
   std::map<std::pair<NodeIndex, LinkIndex>, LinkState> says;
 };
 
-TEST_F(Verdicts, N2305AfterOneHostHasStalledByChanceAllMayForAFewSeconds) {
+TEST_F(Verdicts, N2305AfterHostsHaveStalledByChanceAllMayForAsLongAgain) {
   const auto time_to_suspect = [&] {
     const PlantTime began = dead[edge(0)] = now;
     while (all_is_well() && now - began < 1s) pass(10ms);
@@ -108,9 +108,23 @@ TEST_F(Verdicts, N2305AfterOneHostHasStalledByChanceAllMayForAFewSeconds) {
     pass(1s);
     return took;
   };
+  const auto surprise_each_second = [&](int times) {
+    for (; times > 0; --times) {
+      surprised = {edge(3)};
+      pass(1s);
+    }
+  };
   surprised = {edge(3)};
   EXPECT_EQ(time_to_suspect(), 100ms);
-  pass(timers::kStallsFade - 1s);
+  EXPECT_EQ(time_to_suspect(), 50ms) << "N2593";
+  pass(timers::kStallsFade);
+  surprise_each_second(3);
+  EXPECT_EQ(time_to_suspect(), 100ms);
+  pass(1s);
+  EXPECT_EQ(time_to_suspect(), 50ms);
+  surprise_each_second(10);
+  pass(timers::kStallsFade - 1500ms);
+  EXPECT_EQ(time_to_suspect(), 100ms);
   EXPECT_EQ(time_to_suspect(), 50ms);
 }
 

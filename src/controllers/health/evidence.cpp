@@ -12,6 +12,8 @@ namespace {
 using protocol::LinkReport;
 using protocol::LinkState;
 
+constexpr Duration kShortestWarning = std::chrono::milliseconds(500);  // after a surprise
+
 // Sorted, and without what the node cannot have.
 AttachedPrograms own_programs(const Plant& plant, NodeIndex node, const std::vector<AttachedProgram>& by_witness) {
   constexpr std::size_t kMostOnANode = 4'096;
@@ -220,10 +222,13 @@ bool Evidence::may_follow_a_return(NodeIndex node, PlantTime now) const {
 }
 
 // A calm host's first long stall looks just like its death. But hosts begin to stall together, so after a surprise on
-// one, all get a heartbeat's time for a few seconds. Those that go on stalling are behind by then.
+// one, all get a heartbeat's time. Noise is expected to go on for as long again as it has lasted, so a burst, such as
+// that of a load, is soon forgotten. Hosts that go on stalling are behind by then.
 bool Evidence::may_be_stall(const Testimony& one, const Testimony& other, Duration silence) const {
   if (one.is_behind || other.is_behind) return silence < timers::kDownAfter;
-  return silence < timers::kHeartbeatEvery && one.sent() - dates_.last_surprise < timers::kStallsFade;
+  const Duration warned_for = kShortestWarning + (dates_.last_surprise - dates_.first_surprise);
+  return silence < timers::kHeartbeatEvery &&
+         one.sent() - dates_.last_surprise < std::min(warned_for, timers::kStallsFade);
 }
 
 void Evidence::note_return(const Testimony& last, PlantTime now) {
@@ -350,7 +355,10 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     if (heartbeat.links.relay_key) relay_keys_.hear({node, *heartbeat.links.relay_key, sent_us});
     // A stall at one end of a link, and then one at the other, make one long silence.
     last.is_behind = heartbeat.links.is_behind || heartbeat.links.surprise_us > 0;
-    if (heartbeat.links.surprise_us > 0) dates_.last_surprise = std::max(dates_.last_surprise, plant_time(sent_us));
+    if (heartbeat.links.surprise_us > 0 && plant_time(sent_us) > dates_.last_surprise) {
+      if (plant_time(sent_us) - dates_.last_surprise >= timers::kStallsFade) dates_.first_surprise = plant_time(sent_us);
+      dates_.last_surprise = plant_time(sent_us);
+    }
     last.boot = boot;
     last.local_us = heartbeat.local_us;
     last.sent_us = sent_us;

@@ -84,7 +84,9 @@ class Evidence {
     PlantTime last_answer;
     PlantTime last_newcomer = plant_time(-kNever);
     PlantTime newest_word = plant_time(-kNever);
-    PlantTime last_surprise = plant_time(-kNever);  // as in protocol::LinkReports
+    // The first and the last of a series, as in protocol::LinkReports.
+    PlantTime first_surprise = plant_time(-kNever);
+    PlantTime last_surprise = plant_time(-kNever);
     // Of the agent that has last returned: when, its last word before that, and the controller that it had then.
     PlantTime returned_at = plant_time(-kNever);
     PlantTime left_at;
