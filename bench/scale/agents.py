@@ -51,6 +51,13 @@ def memory_mib(pid: int, field: str = "VmRSS") -> int:
     return int(re.findall(field + r":\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
 
 
+def packets_sent() -> dict[str, int]:
+    """By all processes of this network, so far."""
+    lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    counts = {names[0] + name: count for names, row in zip(lines[::2], lines[1::2]) for name, count in zip(names, row)}
+    return {"tcp": int(counts["Tcp:OutSegs"]), "udp": int(counts["Udp:OutDatagrams"])}
+
+
 class Steps:
     def __init__(self, site: Deployment):
         self.site = site
@@ -97,7 +104,7 @@ class Steps:
             return {(pid, waiting): thread_seconds(pid, waiting)
                     for pid in controllers + swarm for waiting in (False, True)}
 
-        began, before = time.monotonic(), read()
+        began, before, packets = time.monotonic(), read(), packets_sent()
         time.sleep(seconds)
         took, after = time.monotonic() - began, read()
 
@@ -106,6 +113,8 @@ class Steps:
 
         shares = {name: percent(controllers, name) for name in list(after[controllers[0], False])}
         return {"cpu": {name: row for name, row in shares.items() if any(row)},
+                "packets_a_second": {kind: round((count - packets[kind]) / took)
+                                     for kind, count in packets_sent().items()},
                 "waiting_for_a_core": {name: percent(controllers, name, True) for name in ("controller", "agents")},
                 "mib": [memory_mib(pid) for pid in controllers], "swarm_cpu": sum(percent(swarm, "swarm"))}
 

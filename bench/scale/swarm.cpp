@@ -18,6 +18,7 @@
 #include "agent/agent.h"
 #include "light_agent.h"
 #include "net/handshakes.h"
+#include "protocol/lone_messages.h"
 
 namespace hollowmere::swarm {
 namespace {
@@ -157,7 +158,7 @@ class Process {
       member.core->on_datagram(setup_.agents[envelope.from].contact, bytes, now, now - envelope.sent);
     });
     member.datagrams.clear();
-    if (now >= member.next_look_at_connections) look_at_connections(member, now);
+    look_at_connections(member, now);
     const agent::Output output = member.core->poll(now);
     for (const agent::Datagram& datagram : output.datagrams) {
       constexpr Micros kOnItsWay = 20;
@@ -169,12 +170,19 @@ class Process {
     if (output.rejected) fmt::print(stderr, "agent {} is rejected: {}\n", member.number, *output.rejected);
     for (const std::uint32_t controller : output.hang_up) hang_up(member, controller);
     for (const std::uint32_t controller : output.connect) dial(member, controller);
-    for (const auto& [controller, frame] : output.to_controllers) member.connections[controller]->send(frame);
+    for (const auto& [controller, frame] : output.to_controllers) {
+      net::Connection& connection = *member.connections[controller];
+      protocol::is_lone_beat(frame) ? connection.ask(frame) : connection.send(frame);
+    }
     if (!output.remarks.empty()) member.row.tables = member.core->counters().tables;
     member.listens = member.core->listens();
   }
 
   void look_at_connections(Member& member, Micros now) {
+    for (const net::ConnectionPtr& connection : member.connections) {
+      if (connection) connection->ask_again_if_overdue(now);
+    }
+    if (now < member.next_look_at_connections) return;
     member.next_look_at_connections = now + micros(timers::kConnectionTimeout) / 5;
     for (std::uint32_t controller = 0; controller < member.connections.size(); ++controller) {
       const net::ConnectionPtr& connection = member.connections[controller];

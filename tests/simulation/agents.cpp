@@ -6,6 +6,7 @@
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/timers.h"
+#include "protocol/lone_messages.h"
 #include "protocol/neighbour.h"
 #include "simulation/tables.h"
 
@@ -221,7 +222,12 @@ void Agents::turn(std::size_t number) {
   world_.require(!output.rejected, "an agent is rejected: {}", output.rejected.value_or(""));
   for (const Member member : output.hang_up) controllers_.hang_up(*host.sessions.extract(member).mapped());
   for (const Member member : output.connect) connect(host, member);
-  for (auto& [member, frame] : output.to_controllers) controllers_.send(*host.sessions.at(member), std::move(frame));
+  for (auto& [member, frame] : output.to_controllers) {
+    // It went by postcard, and the reply was lost.
+    if (protocol::is_lone_beat(frame) && host.process.noise_for("postcard").between(1, 100) == 1)
+      controllers_.send(*host.sessions.at(member), frame);
+    controllers_.send(*host.sessions.at(member), std::move(frame));
+  }
   for (agent::Datagram& datagram : output.datagrams) {
     if (world_.traces_frames) trace_frames(world_, plant_->nodes()[host.node].id, datagram.bytes);
     carry(number, datagram.to, [this, number, bytes = std::move(datagram.bytes)](Host& neighbour) mutable {

@@ -24,6 +24,7 @@
 #include "net/command_socket.h"
 #include "net/connection.h"
 #include "net/credentials_watcher.h"
+#include "protocol/lone_messages.h"
 
 namespace hollowmere::agent_host {
 namespace {
@@ -92,7 +93,7 @@ class AgentProcess {
       echoes_.drain([&](const agent::Echo& echo) { agent_.on_echo(echo, now); });
       knocker_.drain(monotonic_now(), [&](const agent::Echo& echo) { agent_.on_knock_answered(echo); });
       hear_carrier(now);
-      if (now >= next_look_at_connections_) look_at_connections(now);
+      look_at_connections(now);
       agent::Output output = agent_.poll(now, !is_read);
       if (output.starts_afresh) {
         log(Level::warning, "agent_starts_afresh", {{"cause", output.rejected.value_or("")}});
@@ -169,6 +170,10 @@ class AgentProcess {
   }
 
   void look_at_connections(Micros now) {
+    for (const net::ConnectionPtr& connection : connections_) {
+      if (connection) connection->ask_again_if_overdue(now);
+    }
+    if (now < next_look_at_connections_) return;
     next_look_at_connections_ = now + micros(timers::kConnectionTimeout) / 5;
     for (std::uint32_t controller = 0; controller < connections_.size(); ++controller) {
       const net::ConnectionPtr& connection = connections_[controller];
@@ -186,7 +191,8 @@ class AgentProcess {
     if (output.rejected) throw InputError("a controller rejects this agent: " + *output.rejected);
     for (const std::uint32_t controller : output.hang_up) std::exchange(connections_[controller], nullptr)->close();
     for (const std::uint32_t controller : output.connect) dial(controller);
-    for (const auto& [controller, frame] : output.to_controllers) connections_[controller]->send(frame);
+    for (const auto& [controller, frame] : output.to_controllers)
+      protocol::is_lone_beat(frame) ? connections_[controller]->ask(frame) : connections_[controller]->send(frame);
     for (const std::string& remark : output.remarks) log(Level::info, "agent", {{"message", remark}});
   }
 

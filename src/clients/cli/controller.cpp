@@ -112,6 +112,7 @@ void serve(const Arguments& arguments, const Setup& setup, net::Loop& loop, cons
   server::ControllerHost host(arguments.text("--data-dir"), setup.membership, setup.threads);
   const net::Listener listener(loop, setup.listen, setup.membership.credentials,
                                [&](net::Channel channel) { return host.route(channel); });
+  host.take_postcards_at(listener.address());
   std::optional<net::CommandSocket> faults;
   if (arguments.has("--fault-socket")) {
     faults.emplace(loop, arguments.text("--fault-socket"), [&](std::string_view line) {

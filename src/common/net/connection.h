@@ -22,6 +22,7 @@ enum class Channel : std::uint8_t { agent, replica, bulk, control, gossip };
 using Rank = std::uint8_t;
 
 class Handshakes;
+class Letterbox;
 
 struct Limits {
   std::size_t frame_bytes = 64 << 20;    // a longer one is sent in parts; a longer part closes the connection
@@ -37,6 +38,9 @@ struct Handlers {
   std::function<void(std::string_view frame)> on_frame;  // the bytes last only for the call
   std::function<void(const std::string& why)> on_close;  // once, also if it never opened; never from inside send()
   std::function<void()> on_progress;                     // optional: more of a frame has come, and it is not whole yet
+  // Optional, for a route with a letterbox: takes a frame that has come by postcard. It returns the answer, unless it
+  // sends that on the stream. If the answer is lost, the question comes again.
+  std::function<std::string(std::string_view frame)> on_postcard;
 };
 
 // It stays open until it fails or is closed, whether or not anyone holds it.
@@ -46,6 +50,10 @@ class Connection {
 
   // Never waits. Frames sent before it opens are queued, and those sent after it closed are dropped.
   virtual void send(std::string_view frame) = 0;
+  // The same for a dialer's short frame that is answered at once. It may go by postcard (net/postcard.h). It keeps its
+  // place among the frames, but may come twice in a row. Call the second every few milliseconds.
+  virtual void ask(std::string_view frame) = 0;
+  virtual void ask_again_if_overdue(Micros now) = 0;
   // No handler is called after either of these. `finish` first sends what is queued.
   virtual void close() = 0;
   virtual void finish() = 0;
@@ -69,6 +77,7 @@ struct Route {
   // Called on that loop, once the far end has proven itself.
   std::function<Handlers(const ConnectionPtr&)> adopt;
   Handshakes* handshakes = nullptr;  // computes its TLS handshake, which the loop does otherwise
+  Letterbox* letterbox = nullptr;    // of that loop
 };
 
 // Destroy it on its loop's thread, or once the loop has stopped. Connections that it accepted stay open.

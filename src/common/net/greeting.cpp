@@ -11,16 +11,16 @@ namespace {
 
 constexpr std::string_view kMagic = "HMR";
 constexpr char kVersion = 5;
-enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kRankAt, kNonceAt };
+enum Offset : std::uint8_t { kVersionAt = 3, kChannelAt, kTlsAt, kPlaceAt, kNonceAt };
 
 }  // namespace
 
-std::string make_greeting(Channel channel, bool tls, Rank rank) {
+std::string make_greeting(Channel channel, bool tls, std::uint8_t place) {
   return std::string(kMagic) + kVersion + static_cast<char>(channel) + static_cast<char>(tls) +
-         static_cast<char>(rank) + random_bytes(kGreetingBytes - kNonceAt);
+         static_cast<char>(place) + random_bytes(kGreetingBytes - kNonceAt);
 }
 
-Rank rank_in(std::string_view greeting) { return static_cast<Rank>(greeting[kRankAt]); }
+std::uint8_t place_in(std::string_view greeting) { return static_cast<std::uint8_t>(greeting[kPlaceAt]); }
 
 std::optional<Channel> channel_in(std::string_view greeting) {
   const auto channel = static_cast<Channel>(greeting[kChannelAt]);

@@ -15,9 +15,9 @@ namespace hollowmere::net {
 inline constexpr std::size_t kGreetingBytes = 22;
 inline constexpr std::size_t kProofBytes = 32;
 
-// With a fresh nonce.
-std::string make_greeting(Channel channel, bool tls, Rank rank = 0);
-Rank rank_in(std::string_view greeting);
+// With a fresh nonce. `place` is a dialer's rank, or the number of a listener's letterbox.
+std::string make_greeting(Channel channel, bool tls, std::uint8_t place = 0);
+std::uint8_t place_in(std::string_view greeting);
 // Nothing if the bytes are not a greeting.
 std::optional<Channel> channel_in(std::string_view greeting);
 // Why two ends that greeted like this cannot talk, or nothing.

@@ -71,8 +71,8 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
     auto connection = std::make_shared<TcpConnection>(
         tcp::socket(route.loop->context(), far.protocol(), newcomer.socket.release()), credentials_, route.limits,
         Handlers{.on_close = [from](const std::string& why) { log_refusal(from, why); }}, route.handshakes);
-    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, adopt = route.adopt] {
-      connection->answer(greeting, adopt);
+    route.loop->post([connection = std::move(connection), greeting = newcomer.greeting, route] {
+      connection->answer(greeting, route.adopt, route.letterbox);
     });
   }
 

@@ -89,11 +89,14 @@ void TcpConnection::greet(Channel channel) {
   write_all(transcript_, [this, hear_greeting] { read_exactly(kGreetingBytes, hear_greeting); });
 }
 
-void TcpConnection::answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt) {
+void TcpConnection::answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt,
+                           Letterbox* letterbox) {
   const Channel channel = *channel_in(greeting);
-  rank_ = rank_in(greeting);
+  rank_ = place_in(greeting);
+  letterbox_ = letterbox;
   tune(channel);
-  const std::string ours = make_greeting(channel, credentials_.tls() != nullptr);
+  const std::string ours =
+      make_greeting(channel, credentials_.tls() != nullptr, letterbox != nullptr ? letterbox->number() : 0);
   transcript_ = greeting + ours;
   const Continuation prove = [this, channel, adopt = std::move(adopt)] {
     if (channel != Channel::agent && !identity_.controller) return fail("its certificate is not a controller's");
@@ -123,7 +126,7 @@ void TcpConnection::tune(Channel channel) {
   if (channel != Channel::agent && channel != Channel::bulk) set(SOL_SOCKET, SO_PRIORITY, TC_PRIO_INTERACTIVE);
   // Without these, a host that lost power leaves its connections open for many minutes.
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, channel == Channel::agent ? 5 : 1);  // postcards leave thousands of those idle
   set(IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limits_.unconfirmed_us / kMillisecond));
   give_up_after(limits_.handshake_us, "it did not prove itself in time");
@@ -217,6 +220,7 @@ void TcpConnection::open() {
     review_regularly();
     if (state_ != State::open) return;
   }
+  begin_postcards();
   if (!muted_ && handlers_.on_open) handlers_.on_open();
   write_queued();
   read_frames();
@@ -301,6 +305,7 @@ void TcpConnection::deliver() {
     const std::size_t length = head & ~(kRevocations | kUnfinished);
     if (length > limits_.frame_bytes) return fail(fmt::format("it sent a frame of {} bytes", length));
     if (rest.size() < kLengthBytes + length) break;
+    ++frames_taken_;
     if ((head & kRevocations) != 0) {
       take_revocations(rest.substr(kLengthBytes, length));
     } else {
@@ -333,6 +338,7 @@ void TcpConnection::take_frame(std::string_view part, bool is_last) {
 void TcpConnection::send(std::string_view frame) { queue(frame, 0); }
 
 void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
+  ask_on_stream();  // or this would overtake it
   if (state_ == State::closed || muted_) return;
   // The length of one frame says nothing about how fast the far end reads.
   if (frame.size() > limits_.frame_bytes && queued_in_parts_ + writing_in_parts_ == 0) queued_in_parts_ = frame.size();
@@ -345,6 +351,7 @@ void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
     boost::endian::store_little_u32(length.data(),
                                     static_cast<std::uint32_t>(part.size()) | flag | (frame.empty() ? 0 : kUnfinished));
     queued_.append(reinterpret_cast<const char*>(length.data()), length.size()).append(part);
+    ++frames_sent_;
   } while (!frame.empty());
   write_queued();
 }
@@ -407,6 +414,7 @@ void TcpConnection::fail(const std::string& why) {
   if (state_ == State::closed) return;
   state_ = State::closed;
   use_.reset();
+  end_postcards();
   error_code ignored;
   socket_.close(ignored);
   if (const auto dial = dial_.lock()) dial->cancel();

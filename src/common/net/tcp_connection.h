@@ -4,16 +4,20 @@
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <optional>
 
 #include "net/connection.h"
 #include "net/dial.h"
+#include "net/letterbox.h"
 #include "net/tls.h"
 
 namespace hollowmere::net {
 
-class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+class TcpConnection final : public Connection,
+                            private Letterbox::Addressee,
+                            public std::enable_shared_from_this<TcpConnection> {
  public:
   using Socket = boost::asio::ip::tcp::socket;
 
@@ -22,9 +26,11 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   // One of these starts it.
   void dial(const Address& address, Channel channel, Rank rank);
-  void answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt);
+  void answer(const std::string& greeting, std::function<Handlers(const ConnectionPtr&)> adopt, Letterbox* letterbox);
 
   void send(std::string_view frame) override;
+  void ask(std::string_view frame) override;
+  void ask_again_if_overdue(Micros now) override;
   void close() override;
   void finish() override;
   [[nodiscard]] bool is_confirmed() override;
@@ -38,6 +44,14 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   struct Step {
     bool is_last = false;
     std::optional<std::string> failure;
+  };
+
+  // What a dialer needs for its postcards.
+  struct Asker {
+    boost::asio::ip::udp::socket socket;
+    PostcardTrust trust;
+    std::string unanswered;  // the frame of the last one, until it has had a reply or is on the stream
+    Postcard::Packet packet{};
   };
 
   void greet(Channel channel);
@@ -66,6 +80,15 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   // Moves what it can from `unread_` to `input_`. False if that was nothing, or has closed the connection.
   bool decrypt();
   [[nodiscard]] boost::asio::mutable_buffer room_for_encrypted();
+
+  void begin_postcards();
+  void end_postcards();
+  void ask_on_stream();
+  void read_replies();
+  void take_reply(const Postcard& reply);
+  // Whether its frame may be taken now.
+  bool is_next(const Postcard& postcard);
+  Postcard reply_to(const Postcard& question, std::string& room) override;
 
   // Goes on with `next` unless the operation failed or the connection was closed meanwhile.
   Completion then(Continuation next);
@@ -100,6 +123,12 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   bool dialer_ = false;
   bool is_in_line_ = false;  // for the first step of its handshake
   bool muted_ = false;       // its owner has let go of it
+  // These two count what is on the stream, and may wrap around.
+  std::uint32_t frames_sent_ = 0;
+  std::uint32_t frames_taken_ = 0;
+  Letterbox* letterbox_ = nullptr;
+  std::optional<PostcardSeal> seal_;  // once it is open, if the listener takes postcards
+  std::unique_ptr<Asker> asker_;
   std::string transcript_;
   std::string input_;
   std::size_t filled_ = 0;           // of input_

@@ -82,4 +82,12 @@ void Tls::take_output(std::string& bytes) {
 
 const X509& Tls::far_certificate() const { return *SSL_get0_peer_certificate(ssl_.get()); }
 
+std::string Tls::shared_secret() const {
+  constexpr std::string_view kLabel = "EXPORTER-hollowmere";
+  std::string secret(32, '\0');
+  CHECK(SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(secret.data()), secret.size(),
+                                   kLabel.data(), kLabel.size(), nullptr, 0, 0) == 1);
+  return secret;
+}
+
 }  // namespace hollowmere::net

@@ -37,6 +37,8 @@ class Tls {
   [[nodiscard]] const Credentials::Tls& context() const { return context_; }
   // Once the handshake is complete.
   [[nodiscard]] const X509& far_certificate() const;
+  // Likewise. Only the two ends know it.
+  [[nodiscard]] std::string shared_secret() const;
 
  private:
   static const BIO_METHOD* transport();

@@ -34,6 +34,8 @@ class ControllerHost final : public Service {
   void start(const OnFatal& on_fatal);
 
   [[nodiscard]] net::Route route(net::Channel channel);
+  // The listener's address, before `start`.
+  void take_postcards_at(const net::Address& address) { sessions_.take_postcards_at(address); }
   // A line for Cuts::obey.
   void simulate(std::string_view fault);
 

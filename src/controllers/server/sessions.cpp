@@ -8,6 +8,8 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "net/letterbox.h"
+#include "protocol/lone_messages.h"
 
 namespace hollowmere::server {
 namespace {
@@ -81,7 +83,8 @@ class Sessions::Shard {
     by_key_->add(connection->identity(), session);
     intake_.open(session, ledger::short_key(connection->identity().key_sha256));
     return {.on_frame = [this, session](std::string_view frame) { hear(session, frame); },
-            .on_close = [this, session, seat = seats](const std::string&) { end(session); }};
+            .on_close = [this, session, seat = seats](const std::string&) { end(session); },
+            .on_postcard = [this, session](std::string_view frame) { return reply_to(session, frame); }};
   }
 
   void take(const feed::Orders& orders, const std::optional<SlewMeter>& slew) {
@@ -100,6 +103,7 @@ class Sessions::Shard {
   [[nodiscard]] std::size_t connections() const { return seats.use_count() - 1; }
 
   LoopThread thread;
+  net::Letterbox letterbox{thread.loop()};
   // Each connection has a copy from when it is accepted, also while it stands in line for its handshake.
   const std::shared_ptr<const void> seats = std::make_shared<char>();
   std::atomic<bool> has_been_used = false;
@@ -128,6 +132,20 @@ class Sessions::Shard {
       if (found != connections_.end() && passes(session)) found->second->send(frame);
     }
     for (const SessionId session : output.close) end(session);
+  }
+
+  // An answer that brings news with it goes on the stream.
+  std::string reply_to(SessionId session, std::string_view bytes) {
+    hear(session, bytes);
+    feed::Outlet::Output output = outlet_.take_output(host_time(monotonic_now()));
+    std::string reply;
+    if (auto& frames = output.frames; frames.size() == 1 && frames.front().first == session &&
+                                      protocol::is_lone_ack(frames.front().second) && passes(session)) {
+      reply = std::move(frames.front().second);
+      frames.clear();
+    }
+    send(output);
+    return reply;
   }
 
   void hear(SessionId session, std::string_view bytes) try {
@@ -187,6 +205,14 @@ Sessions::Sessions(std::size_t threads, std::size_t handshake_threads, const Cut
 
 Sessions::~Sessions() { stop(); }
 
+void Sessions::take_postcards_at(const net::Address& address) try {
+  std::vector<net::Letterbox*> boxes;
+  for (const auto& shard : shards_) boxes.push_back(&shard->letterbox);
+  net::Letterbox::open_all(boxes, address);
+} catch (const std::runtime_error& error) {
+  log(Level::warning, "no_udp_port", {{"address", address.text()}, {"cause", error.what()}});
+}
+
 void Sessions::start(const OnFatal& on_fatal) {
   tables_.start("tables", on_fatal);
   for (const auto& shard : shards_) shard->thread.start("agents", on_fatal, [&shard] { return shard->round(); });
@@ -208,7 +234,11 @@ net::Route Sessions::route() {
   Shard& shard = **emptiest;
   shard.has_been_used = true;
   auto adopt = [&shard, session, seat = shard.seats](const auto& opened) { return shard.adopt(session, opened); };
-  return {&shard.thread.loop(), {.whole_bytes = protocol::kLongestAgentFrame}, std::move(adopt), &handshakes_};
+  return {&shard.thread.loop(),
+          {.whole_bytes = protocol::kLongestAgentFrame},
+          std::move(adopt),
+          &handshakes_,
+          &shard.letterbox};
 }
 
 void Sessions::make(const feed::Welcome& welcome) {

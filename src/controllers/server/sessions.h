@@ -28,6 +28,8 @@ class Sessions {
            const OnArrival& on_arrival);
   ~Sessions();
 
+  // Before `start`. Without that, or if the port is taken, all heartbeats come on the connections.
+  void take_postcards_at(const net::Address& address);
   void start(const OnFatal& on_fatal);
   void stop();
 
