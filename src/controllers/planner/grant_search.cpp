@@ -349,7 +349,8 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
     carry().expect_work_of(grant);
     return false;
   }
-  if (const std::optional<Obstacle> obstacle = plant().has_segments() ? ports().obstacle_to(grant) : std::nullopt) {
+  if (const std::optional<Obstacle> obstacle =
+          plant().has_segments() ? ports().obstacle_to(grant, effort_) : std::nullopt) {
     ports().note_cause(*obstacle);
     costs_.penalize(obstacle->cause);
     const Hop& hop = *std::ranges::find(grant.hops, obstacle->cause, &Hop::resource);

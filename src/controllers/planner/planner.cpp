@@ -62,6 +62,17 @@ Refusal survival_out_of_reach(const Refusal& found) {
   return refusal;
 }
 
+Refusal lack_of_headroom(const Spec& spec, Refusal refusal) {
+  refusal.field = "deadline_us";
+  refusal.message = fmt::format(
+      "a deadline of {} us leaves no time for the queues on its way to grow, so it would close their ports to other "
+      "chains",
+      spec.deadline_us);
+  if (refusal.best_deadline_us)
+    refusal.message += fmt::format("; the best deadline on offer is {} us", *refusal.best_deadline_us);
+  return refusal;
+}
+
 // Of the refusals for two sets of hosts. A chain is impossible only if that is so with every set.
 bool says_more(const Refusal& next, const Refusal& best) {
   return best.reason == Reason::impossible &&
@@ -109,14 +120,8 @@ class Planner::Impl {
         (refusal.reason != Reason::search_gave_up && refusal.reason != Reason::impossible))
       return;
     search_.segments().set_needs_headroom(false);
-    if (!std::holds_alternative<Grants>(plan_at_paces(spec, {.explain = false}, {}))) return;
-    refusal.field = "deadline_us";
-    refusal.message = fmt::format(
-        "a deadline of {} us leaves no time for the queues on its way to grow, so it would close their ports to other "
-        "chains",
-        spec.deadline_us);
-    if (refusal.best_deadline_us)
-      refusal.message += fmt::format("; the best deadline on offer is {} us", *refusal.best_deadline_us);
+    if (std::holds_alternative<Grants>(plan_at_paces(spec, {.explain = false}, {})))
+      refusal = lack_of_headroom(spec, std::move(refusal));
   }
 
   Plan plan_at_paces(const Spec& spec, const PlanOptions& options, std::vector<CameraPace> paces) {
@@ -131,6 +136,7 @@ class Planner::Impl {
       if (std::optional<Grants> grants = try_each(spec, options, choices)) return std::move(*grants);
       if (!options.explain) return diagnose(search_, spec, {}, Detail::none);
       if (std::optional<Refusal> full = refuse_for_stretches(spec, options, choices)) return std::move(*full);
+      if (std::optional<Refusal> tight = refuse_for_headroom(spec, options, choices)) return std::move(*tight);
     }
     for (Stretches& stretches : choices.sets) {
       use_hosts(spec, std::move(stretches));
@@ -175,12 +181,29 @@ class Planner::Impl {
     const auto is_short = [&](const Stretches& set) { return is_full(spec, set); };
     if (!has_many_devices_ || !is_whole(options) || !std::ranges::all_of(choices.sets, is_short)) return std::nullopt;
     use_hosts(spec, choices.sets.front());
-    if (!fits_when_empty(spec)) return std::nullopt;
+    if (!plan_when_empty(spec)) return std::nullopt;
     if (const std::optional<Shortage> shortage = search_.ports().shortage_on(spec, choices.sets.front()))
       return refuse_at_port(search_, *shortage, false);
     const std::optional<AgentOverload> overload =
         overloaded_host(*plant_, search_.bookings(), spec, choices.sets.front());
     return overload ? std::optional(refuse_at_agent(search_, *overload, false)) : std::nullopt;
+  }
+
+  // The usual refusal of a tight loop: even the empty plant has a place for it only without headroom.
+  std::optional<Refusal> refuse_for_headroom(const Spec& spec, const PlanOptions& options, const HostChoices& choices) {
+    if (!search_.segments().needs_headroom() || !is_whole(options)) return std::nullopt;
+    use_hosts(spec, choices.sets.front());
+    if (plan_when_empty(spec)) return std::nullopt;
+    search_.segments().set_needs_headroom(false);
+    const std::optional<Grants> bare = plan_when_empty(spec);
+    search_.segments().set_needs_headroom(true);
+    if (!bare) return std::nullopt;
+    Micros lacks_us = 0;
+    for (const GrantPtr& grant : *bare) lacks_us = std::max(lacks_us, search_.ports().headroom_lacked_us(*grant));
+    const Micros slot_us = plant_->timing().slot_us;
+    const Micros guess_us = (ceil_div(spec.deadline_us + lacks_us, slot_us) + 1) * slot_us;
+    return lack_of_headroom(
+        spec, {.reason = Reason::search_gave_up, .best_deadline_us = confirm_offer(spec, options, guess_us)});
   }
 
   // Across passive switches, searches multiply: for each set of hosts, each branch, each first grant and each fallback.
@@ -244,16 +267,16 @@ class Planner::Impl {
     return plan;
   }
 
-  bool fits_when_empty(const Spec& spec) {
+  std::optional<Grants> plan_when_empty(const Spec& spec) {
     std::vector<PartIndex> closed;
     for (PartIndex part = 0; part < plant_->part_bound(); ++part) {
       if ((search_.marks()[part] & kClosed) != 0) closed.push_back(part);
     }
     const Marking marking(empty().search_.marks(), std::move(closed), kClosed);
     empty().search_.marks().set_closed_ways(search_.marks().closed_ways());
-    const bool fits = empty().try_as(spec, {}).has_value();
+    std::optional<Grants> grants = empty().try_as(spec, {});
     empty().search_.marks().set_closed_ways({});
-    return fits;
+    return grants;
   }
 
  private:
@@ -294,7 +317,7 @@ class Planner::Impl {
           .best_deadline_us = refusal.best_deadline_us,
           .field = "standby"};
     }
-    if (search_.marks().any_closed() && !fits_when_empty(spec)) {
+    if (search_.marks().any_closed() && !plan_when_empty(spec)) {
       refusal.reason = Reason::path_unhealthy;
       refusal.message += "; it needs parts that are failed, doubted or cordoned";
     }
@@ -508,7 +531,7 @@ bool Planner::fits_when_empty(const Spec& spec) {
   const HostChoices choices = impl_->choices_of_hosts(spec);
   return std::ranges::any_of(choices.sets, [&](const Stretches& stretches) {
     impl_->use_hosts(spec, stretches);
-    return impl_->fits_when_empty(spec);
+    return impl_->plan_when_empty(spec).has_value();
   });
 }
 

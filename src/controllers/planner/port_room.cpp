@@ -28,6 +28,7 @@ constexpr Micros kQuieterWayBack = 3;
 constexpr float kNewInputPrice = 0.2F;
 // Below this share in use, a switch's shared memory has next to no price.
 constexpr float kIdleMemory = 0.2F;
+constexpr std::int64_t kEffortForADraw = 40;
 
 Micros least_wcet_us(const Stage& stage) {
   Micros us = stage.wcet_us;
@@ -99,27 +100,43 @@ Queues::Fill PortRoom::fill_with(const PortDraw& draw) const {
   return levels_->within_allowances(draw.port, levels_->queues().fill_with(wider, booked));
 }
 
-std::optional<Obstacle> PortRoom::obstacle_to(const Grant& grant) {
+std::optional<Obstacle> PortRoom::obstacle_to(const Grant& grant, Effort& effort) {
   std::vector<Flow> flows = flows_of(plant_, std::array{&grant});
   for (Flow& flow : is_branch_ ? flows : std::span<Flow>()) {
     for (const PortDraw& booked : shared_) {
       if (booked.sender == flow.first.sender && booked.pacer == flow.first.pacer) flow.first.message = booked.message;
     }
   }
-  return levels_->obstacle_to(chain_of(*spec_), flows);
+  const std::int64_t before = levels_->draws_followed();
+  std::optional<Obstacle> obstacle = levels_->obstacle_to(chain_of(*spec_), flows);
+  // A trial that succeeds ends its search, and must not take the effort that a standby or a fallback still needs.
+  if (obstacle) effort.spend(kEffortForADraw * (levels_->draws_followed() - before));
+  return obstacle;
 }
 
 std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, std::span<const Stretch> stretches) {
   last_shortage_.reset();
+  levels_ = &bookings_.levels();
+  const Slots period = spec.period_us / plant_.timing().slot_us;
+  std::vector<Flow> flows;
+  std::vector<ResourceIndex> links;
   for (const Stretch& stretch : stretches) {
+    std::optional<Flow> flow = least_flow_on(spec, stretch);
     const auto [known, is_new] = shortages_.try_emplace({stretch.links.begin(), stretch.links.end()});
-    if (is_new) known->second = shortage_on(spec, stretch);
+    if (is_new && flow) known->second = shortage_for(*flow, period);
     if (known->second) return known->second;
+    if (flow) flows.push_back(std::move(*flow));
+    links.insert(links.end(), stretch.links.begin(), stretch.links.end());
   }
-  return std::nullopt;
+  if (flows.empty() || (!has_failed_ && flows.size() <= 2)) return std::nullopt;
+  links.push_back(kOwnFrames);  // which tells it from a single stretch
+  const auto [known, is_new] = shortages_.try_emplace(std::move(links));
+  if (is_new) known->second = shortage_in_trial(flows, period);
+  return known->second;
 }
 
 void PortRoom::give_up_on(std::span<const Stretch> stretches) {
+  has_failed_ = true;
   for (const Stretch& stretch : stretches) {
     if (last_shortage_ && std::ranges::count(stretch.links, last_shortage_->resource) > 0)
       shortages_[{stretch.links.begin(), stretch.links.end()}] = last_shortage_;
@@ -131,13 +148,9 @@ Shortage PortRoom::shortage_at(ResourceIndex port, const Queues::Fill& fill, std
   return {port, rate * period, excess > 0 ? std::max<std::int64_t>(rate - excess, 0) * period : 0};
 }
 
-// It moves no level, so it costs one look at each port.
-std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, const Stretch& stretch) {
-  levels_ = &bookings_.levels();
-  const Levels& levels = *levels_;
+std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& stretch) const {
   const NodeIndex sender = stretch.from_device ? stretch.device : stretch.host;
-  // What it has booked from there may be shared.
-  if (std::ranges::count(levels.draws_of(chain_of(spec)), sender, &PortDraw::sender) > 0) return std::nullopt;
+  if (std::ranges::count(levels_->draws_of(chain_of(spec)), sender, &PortDraw::sender) > 0) return std::nullopt;
   const Micros slot_us = plant_.timing().slot_us;
   Slots time = deadline_slots(plant_, spec);
   for (const Stage& stage : is_line(spec) ? spec.stages : std::span<const Stage>())
@@ -146,26 +159,50 @@ std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, const Stretch& s
   const Message message =
       stretch.from_device ? sent_by(stretch.device) : std::ranges::find(sinks, stretch.device, &Sink::node)->from;
   const PacedMessage paced(paced_bytes(plant_, bytes_of(spec, message), false), full_frame(plant_));
-  PortDraw draw{.sender = sender,
-                .message = message,
-                .queue_class = class_of(plant_.nodes()[stretch.device]),
-                .rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us),
-                .frame_bytes = paced.largest_frame(),
-                .lag_us = send_window_us(plant_, sender),
-                .counts_frames = !stretch.from_device};
-  if (draw.rate >= INT32_MAX) return std::nullopt;
+  const std::int64_t rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us);
+  if (rate >= INT32_MAX) return std::nullopt;
+  Flow flow{.first = {.sender = sender,
+                      .message = message,
+                      .queue_class = class_of(plant_.nodes()[stretch.device]),
+                      .frame_bytes = paced.largest_frame(),
+                      .lag_us = send_window_us(plant_, sender),
+                      .counts_frames = !stretch.from_device},
+            .own_wait_us = own_wait_us(plant_, stretch.links.front(), rate)};
   for (const ResourceIndex link : stretch.links) {
-    draw.port = link;
-    const Queues::Fill fill = levels.within_allowances(link, levels.queues().fill_with(draw, {}));
-    if (!fits(link, fill)) {
-      note_cause(link, fill);
-      return shortage_at(link, fill, draw.rate, spec.period_us / slot_us);
+    flow.legs.push_back({.port = link,
+                         .rate = static_cast<std::int32_t>(rate),
+                         .crossing_us = static_cast<std::int32_t>(longest_crossing_us(plant_, link))});
+  }
+  return flow;
+}
+
+// It moves no level, so it costs one look at each port.
+std::optional<Shortage> PortRoom::shortage_for(const Flow& flow, Slots period) {
+  PortDraw draw = flow.first;
+  for (const Flow::Leg& leg : flow.legs) {
+    std::tie(draw.port, draw.rate) = std::tie(leg.port, leg.rate);
+    const Queues::Fill fill = levels_->within_allowances(leg.port, levels_->queues().fill_with(draw, {}));
+    if (!fits(leg.port, fill)) {
+      note_cause(leg.port, fill);
+      return shortage_at(leg.port, fill, draw.rate, period);
     }
-    draw.lag_us += level_for(fill.stay_us[draw.queue_class]) - own_wait_us(plant_, link, draw.rate) +
-                   longest_crossing_us(plant_, link);
-    draw.input = link;
+    draw.lag_us +=
+        level_for(fill.stay_us[draw.queue_class]) - own_wait_us(plant_, leg.port, draw.rate) + leg.crossing_us;
+    draw.input = leg.port;
   }
   return std::nullopt;
+}
+
+// A graph's cameras share their ports, and a level that rises can overfill a port which none of them passes.
+std::optional<Shortage> PortRoom::shortage_in_trial(std::span<const Flow> flows, Slots period) {
+  const std::optional<Obstacle> obstacle = levels_->obstacle_to(request_, flows);
+  if (!obstacle) return std::nullopt;
+  note_cause(*obstacle);
+  std::int64_t rate = 0;
+  for (const Flow& flow : flows) {
+    if (std::ranges::count(flow.legs, obstacle->cause, &Flow::Leg::port) > 0) rate += flow.legs.front().rate;
+  }
+  return Shortage{obstacle->cause, rate * period, 0};
 }
 
 bool PortRoom::leads_to_edges(ResourceIndex link) const {
@@ -191,6 +228,20 @@ Micros PortRoom::full_level_us(const PortDraw& draw) const {
   const std::int64_t frames = plant_.is_hosted(plant_.from(draw.port)) ? 1 : kFramesInAFullPort;
   const Micros us = bursts_us + time_for(other_bytes(plant_, draw.port) + frames * full_frame(plant_));
   return from.passive ? std::min(us, level_for(time_for(port_buffer_bytes(from)))) : us;
+}
+
+Micros PortRoom::headroom_lacked_us(const Grant& grant) const {
+  Micros us = 0;
+  for (Flow& flow : flows_of(plant_, std::array{&grant})) {
+    Micros full_us = 0;
+    for (const Flow::Leg& leg : flow.legs) {
+      flow.first.port = leg.port;
+      full_us +=
+          std::max(full_level_us(flow.first), bookings_.levels().level(leg.port, flow.first.queue_class) * 5 / 4);
+    }
+    us += ceil_div(std::max<Micros>(full_us - flow.allowance_us, 0), plant_.timing().slot_us) * plant_.timing().slot_us;
+  }
+  return us;
 }
 
 PortRoom::Underway PortRoom::begin_on(ResourceIndex link, std::size_t layer, std::int64_t bytes) const {
@@ -280,6 +331,7 @@ PortRoom::Underway PortRoom::passed(Underway way, ResourceIndex link, std::int64
 void PortRoom::forget_causes(const Spec& request) {
   causes_.clear();
   shortages_.clear();
+  has_failed_ = false;
   request_ = chain_key(request.id);
   last_in_the_way_ = kNoChain;
   told_.reset();

@@ -8,6 +8,7 @@
 #include "model/levels.h"
 #include "model/refusal.h"
 #include "planner/bookings.h"
+#include "planner/effort.h"
 #include "planner/marks.h"
 
 namespace hollowmere::planner {
@@ -41,15 +42,17 @@ class PortRoom {
   }
   // What keeps out a grant whose segments have room at each port by itself. Their ports' levels rise together, and
   // raise those after them.
-  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant);
+  [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant, Effort& effort);
   // A port on one of the stretches that has no room at a rate below which no grant of the spec can go. Each stretch is
-  // looked at once in a request.
+  // looked at once in a request. Where a search is likely to be in vain or dear, they are also tried together.
   [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, std::span<const Stretch> stretches);
   // After a failed search. If a port on one of its stretches was the last to hold it up, that stretch counts as short
   // for the rest of the request. Other hosts of the chain's other ends would seldom help.
   void give_up_on(std::span<const Stretch> stretches);
   // The level that the draw's port is likely to reach when the plant is full.
   [[nodiscard]] Micros full_level_us(const PortDraw& draw) const;
+  // By how much the grant's allowances together are less than those levels.
+  [[nodiscard]] Micros headroom_lacked_us(const Grant& grant) const;
 
   // Estimates for a route search. A segment begins on a link, and each of its links is priced and then passed.
   [[nodiscard]] Underway begin_on(ResourceIndex link, std::size_t layer, std::int64_t bytes) const;
@@ -73,7 +76,10 @@ class PortRoom {
   [[nodiscard]] ChainKey in_the_way_of(const Spec& request) const;
 
  private:
-  [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, const Stretch& stretch);
+  // None if the chain has booked something from its sender, which may be shared.
+  [[nodiscard]] std::optional<Flow> least_flow_on(const Spec& spec, const Stretch& stretch) const;
+  [[nodiscard]] std::optional<Shortage> shortage_for(const Flow& flow, Slots period);
+  [[nodiscard]] std::optional<Shortage> shortage_in_trial(std::span<const Flow> flows, Slots period);
   void find_shared_pacers(const Spec& spec, SearchFilter filter);
   // The booked draw that this one shares its pacer with, or an empty one.
   [[nodiscard]] PortDraw shared_with(const PortDraw& draw) const;
@@ -93,7 +99,8 @@ class PortRoom {
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share
   absl::flat_hash_map<std::pair<ResourceIndex, bool>, Obstacle> causes_;
-  absl::flat_hash_map<std::vector<ResourceIndex>, std::optional<Shortage>> shortages_;  // by a stretch's links
+  absl::flat_hash_map<std::vector<ResourceIndex>, std::optional<Shortage>> shortages_;  // by the stretches' links
+  bool has_failed_ = false;                                                             // a search of this request
   std::optional<Shortage> last_shortage_;
   ChainKey request_ = kNoChain;
   ChainKey last_in_the_way_ = kNoChain;

@@ -18,6 +18,8 @@ using Parts = std::vector<PartIndex>;
 
 constexpr SearchFilter kTopology{.empty = true, .barred = kBanned};
 constexpr int kMostPairs = 8;
+// A new chain of a large plant has other sets of hosts to try, and those differ more than its first grants do.
+constexpr int kMostPairsOnHosts = 3;
 
 bool contains(const Parts& parts, PartIndex part) { return std::ranges::find(parts, part) != parts.end(); }
 
@@ -291,7 +293,8 @@ Plan plan_pair(GrantSearch& search, const Spec& spec, SearchFilter filter, Detai
   Overlap overlap(search, spec);
   std::optional<Pairing> best;
   Parts penalized;
-  for (int round = 0; round < kMostPairs && !search.effort().spent(); ++round) {
+  const int rounds = search.segments().needs_headroom() && !search.stretches().empty() ? kMostPairsOnHosts : kMostPairs;
+  for (int round = 0; round < rounds && !search.effort().spent(); ++round) {
     const SearchResult first = [&] {
       const Marking marking(search.marks(), penalized, kPenalized);
       return find_beside_own(search, spec, filter);
