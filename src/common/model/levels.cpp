@@ -236,7 +236,7 @@ void Levels::settle() {
 // Whatever feeds a blamed port is blamed too. So those rise from nothing to the least levels, whatever the others are.
 void Levels::recheck() {
   if (!has_shrunk_) return;
-  for (const auto& [port, at_fault] : absl::flat_hash_map(blamed())) {
+  for (const ResourceIndex port : std::vector(blamed(std::nullopt).ports)) {
     for (const QueueClass queue : kQueueClasses) set_level(port, queue, 0);
     touch(port);
   }
@@ -336,8 +336,7 @@ std::optional<Obstacle> Levels::obstacle_at(ResourceIndex port) const {
   return std::nullopt;
 }
 
-const absl::flat_hash_map<ResourceIndex, ResourceIndex>& Levels::blamed() const {
-  if (blamed_) return *blamed_;
+Levels::Blame Levels::first_blame() const {
   std::vector<ResourceIndex> ports(overfull_.begin(), overfull_.end());
   for (const ResourceIndex port : overfull_) {
     if (queues_.limit_passed(port, queues_.fill(port)) == Queues::Limit::stay) continue;
@@ -349,25 +348,37 @@ const absl::flat_hash_map<ResourceIndex, ResourceIndex>& Levels::blamed() const 
     for (const Flow::Leg& leg : path->flow.legs) ports.push_back(leg.port);
   }
   sort_and_drop_repeats(ports);
-  auto& blamed = blamed_.emplace();
-  for (const ResourceIndex port : ports) blamed.emplace(port, port);
-  for (std::size_t next = 0; next < ports.size(); ++next) {
-    const ResourceIndex at_fault = blamed.at(ports[next]);
-    for (const ResourceIndex input : queues_.inputs_of(ports[next])) {
-      if (blamed.emplace(input, at_fault).second) ports.push_back(input);
+  Blame blame{.ports = std::move(ports)};
+  for (const ResourceIndex port : blame.ports) blame.at_fault.emplace(port, port);
+  return blame;
+}
+
+const Levels::Blame& Levels::blamed(std::optional<ResourceIndex> wanted) const {
+  if (!blamed_) blamed_ = first_blame();
+  auto& [at_fault, ports, followed] = *blamed_;
+  while (followed < ports.size()) {
+    const ResourceIndex port = ports[followed];
+    if (plant_->is_passive(plant_->from(port))) {
+      if (wanted && at_fault.contains(*wanted)) break;
+      const ResourceIndex limit = at_fault.at(port);
+      for (const ResourceIndex input : queues_.inputs_of(port)) {
+        if (at_fault.emplace(input, limit).second) ports.push_back(input);
+      }
     }
+    ++followed;
   }
-  return blamed;
+  return *blamed_;
 }
 
 bool Levels::is_overbooked(ResourceIndex port) const {
   if (is_put_off_) return false;
-  return queues_.is_overbooked(port) || ((!overfull_.empty() || !overdrawn_.empty()) && blamed().contains(port));
+  return queues_.is_overbooked(port) ||
+         ((!overfull_.empty() || !overdrawn_.empty()) && blamed(port).at_fault.contains(port));
 }
 
 std::optional<Obstacle> Levels::obstacle_after(ResourceIndex port) const {
   if (!is_overbooked(port)) return std::nullopt;
-  return obstacle_at(queues_.is_overbooked(port) ? port : blamed().at(port));
+  return obstacle_at(queues_.is_overbooked(port) ? port : blamed(port).at_fault.at(port));
 }
 
 std::vector<Obstacle> Levels::overdrawn() const {

@@ -108,6 +108,13 @@ class Levels {
     QueueClass queue = QueueClass::large;
     Micros from_us = 0;
   };
+  // The ports whose levels bear on a limit that is passed. They can be most of a plant, so they are found, the nearest
+  // first, only as far as a question needs.
+  struct Blame {
+    absl::flat_hash_map<ResourceIndex, ResourceIndex> at_fault;  // for each, the port at which that limit is
+    std::vector<ResourceIndex> ports;
+    std::size_t followed = 0;  // of those, to their inputs
+  };
   enum class Way : std::uint8_t { up, down, trial };
 
   void unbook(Load& load);
@@ -124,7 +131,9 @@ class Levels {
   [[nodiscard]] Micros spare_at(ResourceIndex port, QueueClass queue) const;
   [[nodiscard]] Obstacle obstacle_of(const Path& path, ResourceIndex port) const;
   [[nodiscard]] std::optional<Obstacle> obstacle_at(ResourceIndex port) const;
-  [[nodiscard]] const absl::flat_hash_map<ResourceIndex, ResourceIndex>& blamed() const;
+  [[nodiscard]] Blame first_blame() const;
+  // It is complete, unless it has the port that is `wanted`.
+  [[nodiscard]] const Blame& blamed(std::optional<ResourceIndex> wanted) const;
 
   const Plant* plant_;
   Queues queues_;
@@ -139,8 +148,7 @@ class Levels {
   bool has_shrunk_ = false;  // something has been taken away, so not all levels need be the least
   absl::flat_hash_set<const Path*> overdrawn_;
   absl::flat_hash_set<ResourceIndex> overfull_;  // the ports that pass a memory or a listed time
-  // For each port whose level bears on a limit that is passed, the port at which that is. Made when it is asked for.
-  mutable std::optional<absl::flat_hash_map<ResourceIndex, ResourceIndex>> blamed_;
+  mutable std::optional<Blame> blamed_;
 };
 
 // What is booked, together with what has been freed but may still be flowing (ledger/grants/freed_room.h).
