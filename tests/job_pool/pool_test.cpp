@@ -143,6 +143,8 @@ TEST_F(Pools, ARepairPlannerThatRestsDuringAFloodIsUpToDateWhenItIsNeeded) {
   EXPECT_EQ(loads_in_a_second(10'000), 1);
   EXPECT_EQ(loads_in_a_second(100), 1);
   EXPECT_EQ(free_nodes(Lane::repair, 1), 2U);
+  pool.set_leading(true);
+  for (int second = 0; second < 3; ++second) EXPECT_EQ(loads_in_a_second(10'000), 0) << "the leader's never rests";
 }
 
 TEST_F(Pools, AResultIsWorthlessIfItWasAbandonedOrThePlantHasChanged) {

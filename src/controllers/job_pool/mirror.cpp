@@ -10,6 +10,9 @@
 namespace hollowmere::job_pool {
 namespace {
 
+// Moving the ports' levels once for so many grants is quicker than moving them for each. For fewer it is slower.
+constexpr std::size_t kBulk = 2'000;
+
 void prefetch_for(const planner::Planner& planner, std::span<const Update* const> wave) {
   absl::InlinedVector<const Grant*, kWave> grants;
   for (const Update* update : wave) grants.push_back(update->grant.get());
@@ -38,16 +41,20 @@ void add_updates(std::span<const ledger::StatusChange> changes, std::vector<Upda
 }
 
 void follow(planner::Planner& planner, std::span<const Update* const> updates) {
+  const bool in_bulk = updates.size() >= kBulk;
   in_waves(updates, [&](std::span<const Update* const> wave) {
     prefetch_for(planner, wave);
     for (const Update* update : wave) {
-      if (update->books) {
-        planner.book(update->grant);
-      } else {
+      if (!update->books) {
         planner.release(*update->grant);
+      } else if (in_bulk) {
+        planner.book_unchecked(update->grant);
+      } else {
+        planner.book(update->grant);
       }
     }
   });
+  planner.settle();
 }
 
 void follow(planner::Planner& planner, std::span<const ledger::StatusChange> changes) {

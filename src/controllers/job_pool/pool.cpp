@@ -18,7 +18,7 @@ constexpr Micros kKeepIdleFor = 60 * kSecond;
 constexpr double kQueueFor = 8 * kMillisecond;
 constexpr std::size_t kLongestQueue = 128;
 // Every planner books every change, which in a flood is most of a controller's work. So above this many updates a
-// second one planner stands ready for repairs, and the others of that lane are loaded only when they get a job.
+// second, a follower keeps one planner ready for repairs, and loads the others of that lane when they get a job.
 constexpr std::size_t kFlood = 10'000;
 // With no job for it, a worker is woken only for this many updates.
 constexpr std::size_t kWorthWaking = 256;
@@ -35,6 +35,10 @@ std::size_t bytes_of_slots(const Plant& plant) {
 }
 
 }  // namespace
+
+std::size_t planners_that_fit(const Plant& plant) {
+  return kLaneBytes / std::max<std::size_t>(bytes_of_slots(plant), 1);
+}
 
 std::vector<Lane> lanes_of_workers(std::uint32_t planners) {
   std::vector<Lane> lanes;
@@ -185,11 +189,10 @@ void Pool::on_new_plant(const PlantChange* change) {
   ++generation_;
   updates_.clear();
   std::exchange(loading_, std::make_shared<Progress>())->abandoned = true;
-  const std::size_t planner_bytes = bytes_of_slots(ledger_->plant());
   for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {
     const std::size_t threads = std::ranges::count(threads_, lane, &Thread::lane);
     const std::size_t least = lane == Lane::background ? 2 : 1;
-    const std::size_t width = std::clamp(kLaneBytes / std::max<std::size_t>(planner_bytes, 1), least, threads);
+    const std::size_t width = std::clamp(planners_that_fit(ledger_->plant()), least, threads);
     width_[static_cast<std::size_t>(lane)] = width;
     for (std::size_t thread = 0; thread < threads; ++thread)
       lane != Lane::background&& thread < width ? load(first_of(lane) + thread) : unload(first_of(lane) + thread);
@@ -258,8 +261,9 @@ void Pool::rest_idle_threads() {
     if (thread.lane == Lane::background && (is_dear || now_ - thread.used > kKeepIdleFor)) unload(worker);
     const WorkerIndex first = first_of(Lane::repair);
     if (worker == first || worker >= first + width(Lane::repair)) continue;
-    if (flood && thread.used < began) unload(worker);
-    if (!flood && !thread.loaded) load(worker);
+    const bool may_rest = flood && !is_leading_;
+    if (may_rest && thread.used < began) unload(worker);
+    if (!may_rest && !thread.loaded) load(worker);
   }
 }
 

@@ -39,6 +39,9 @@ struct Job {
 // least one.
 std::vector<Lane> lanes_of_workers(std::uint32_t planners);
 
+// How many copies of the bookings one kind of work may keep in memory. It can be none.
+std::size_t planners_that_fit(const Plant& plant);
+
 // The controller's side of its planner threads. It searches nothing and does no I/O: it turns jobs and the ledger's
 // changes into tasks for workers, which the host runs, each on its own thread.
 class Pool {
@@ -70,6 +73,8 @@ class Pool {
   // How many have ended without being booked. Jobs have kept off their room in vain.
   [[nodiscard]] std::uint64_t plans_lapsed() const { return plans_lapsed_; }
 
+  // Only the leader repairs, so the others may let repair planners rest.
+  void set_leading(bool is_leading) { is_leading_ = is_leading; }
   // The ledger must live until the next call. Earlier holds lapse.
   void on_new_ledger(ledger::Ledger& ledger);
   // The planners are loaded anew, unless the change only adds.
@@ -121,6 +126,7 @@ class Pool {
   AttachedProgramsPtr programs_;                        // as the workers were last told
   std::uint64_t generation_ = 0;                        // counts new ledgers and plants
   ProgressPtr loading_ = std::make_shared<Progress>();  // of this generation's planners
+  bool is_leading_ = false;
   std::size_t grants_ = 0;
   Micros now_ = 0;
   Micros second_began_ = 0;

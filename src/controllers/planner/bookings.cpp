@@ -123,10 +123,7 @@ void Bookings::release(const Grant& grant) {
   count(grant, -1);
 }
 
-// A planner that only follows the ledger settles now and then, so that its next plan has little to catch up on.
 void Bookings::put_off() {
-  constexpr std::size_t kMostUnsettledHops = 4'096;
-  if (unmetered_ports_.size() > kMostUnsettledHops) settle();
   is_put_off_ = true;
   levels().put_off_settling(true);
 }

@@ -56,6 +56,7 @@ class Bookings {
 
   void set_attached(AttachedProgramsPtr programs);
   [[nodiscard]] const AttachedPrograms& attached() const { return *attached_; }
+  [[nodiscard]] const AttachedProgramsPtr& shared_attached() const { return attached_; }
 
   // Sets the period to which everything below refers, and whether the lanes that open batches need to fill up are free.
   void focus(const Spec& spec, bool spares_batches = false);

@@ -38,7 +38,9 @@ std::unique_ptr<GrantSearch::Ground> GrantSearch::ground_for(const PlantPtr& pla
   const std::vector<GrantPtr> booked = earlier ? earlier->bookings.occupancy().all_booked() : std::vector<GrantPtr>();
   earlier.reset();
   auto ground = std::make_unique<Ground>(plant, std::move(topology));
+  ground->bookings.put_off();
   for (const GrantPtr& grant : booked) ground->bookings.book(grant);
+  ground->bookings.settle();
   return ground;
 }
 

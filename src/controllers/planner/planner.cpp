@@ -496,6 +496,28 @@ Planner::~Planner() = default;
 Planner::Planner(Planner&&) noexcept = default;
 Planner& Planner::operator=(Planner&&) noexcept = default;
 
+Planner::Planner(const Image& image) : Planner(image.plant) {
+  set_attached(image.programs);
+  set_closed_ways(image.closed_ways);
+  for (const PartIndex part : image.closed) set_open(part, false);
+  for (const GrantPtr& grant : image.booked) book_unchecked(grant);
+  settle();
+}
+
+Planner::Image Planner::image() const {
+  GrantSearch& own = impl_->search();
+  const Occupancy& occupancy = own.bookings().occupancy();
+  Image image{own.topology().shared_plant(),
+              occupancy.all_booked(),
+              {},
+              own.marks().closed_ways(),
+              own.bookings().shared_attached()};
+  for (PartIndex part = 0; part < own.plant().part_bound(); ++part) {
+    if ((own.marks()[part] & kClosed) != 0) image.closed.push_back(part);
+  }
+  return image;
+}
+
 void Planner::extend_plant(const PlantPtr& plant) { impl_ = std::make_unique<Impl>(plant, &impl_->search()); }
 
 bool Planner::book(const GrantPtr& grant) {
@@ -514,6 +536,8 @@ void Planner::release(const Grant& grant) {
   impl_->search().bookings().put_off();
   impl_->search().bookings().release(grant);
 }
+
+void Planner::settle() { impl_->search().bookings().settle(); }
 
 void Planner::prefetch(std::span<const Grant* const> grants) const { impl_->search().bookings().prefetch(grants); }
 

@@ -60,7 +60,17 @@ inline bool keeps_its_phase(const Spec& spec) {
 // It reads no clock, and a plan depends on what is booked and closed but not on how that came about.
 class Planner {
  public:
+  // All that a planner has been told. Other threads can make their own from it.
+  struct Image {
+    PlantPtr plant;
+    std::vector<GrantPtr> booked;
+    std::vector<PartIndex> closed;
+    std::vector<Way> closed_ways;
+    AttachedProgramsPtr programs;
+  };
+
   explicit Planner(const PlantPtr& plant);
+  explicit Planner(const Image& image);
   ~Planner();
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
@@ -68,11 +78,15 @@ class Planner {
   // Goes on in a plant that only adds to its own (PlantChange::only_adds). The grants stay, and all is open again.
   void extend_plant(const PlantPtr& plant);
 
+  [[nodiscard]] Image image() const;
+
   // Books even past the capacity, as happens while two plans race, and says whether the ledger could book it.
   bool book(const GrantPtr& grant);
   // The same without the answer, which is much quicker across passive switches.
   void book_unchecked(const GrantPtr& grant);
   void release(const Grant& grant);
+  // Does now what those two have left to the next search.
+  void settle();
   [[nodiscard]] bool is_booked(const Grant& grant) const;
   // Starts fetching from memory what booking or releasing a wave of grants will touch.
   void prefetch(std::span<const Grant* const> grants) const;

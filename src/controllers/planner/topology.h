@@ -50,6 +50,7 @@ class Topology {
   explicit Topology(PlantPtr plant);
 
   [[nodiscard]] const Plant& plant() const { return *plant_; }
+  [[nodiscard]] const PlantPtr& shared_plant() const { return plant_; }
   [[nodiscard]] const Exits& exits(NodeIndex node) const { return exits_[node]; }
   [[nodiscard]] Arc arc(NodeIndex to, ResourceIndex resource) const;
 
