@@ -176,7 +176,7 @@ void Offline::play(const Event& event) {
 
 // As the cluster does with a changeover that is not atomic: a draft of the whole, and then each put by itself.
 void Offline::put_together(std::span<const Event> events) {
-  admission::Request draft{.dry_run = true, .explain = false};
+  admission::Request draft{.dry_run = true, .explain = false, .starts_threads = true};
   for (const Event& event : events) draft.decide.steps.emplace_back(put_of(event));
   admission::read_ledger(rehearsal_.ledger(), draft);
   const auto begun = Clock::now();
@@ -203,7 +203,8 @@ void Offline::put(ledger::Put put, float planning_us) {
 void Offline::apply_whole(std::span<const Event> events, std::optional<Instant> at) {
   if (options_.strategy != Strategy::ladders)
     throw InputError("--strategy compares single plans, so it takes no atomic or timed changeover");
-  admission::Request request{.decide = {.changeover = true, .plant_version = tables().plant_version, .at = at}};
+  admission::Request request{.decide = {.changeover = true, .plant_version = tables().plant_version, .at = at},
+                             .starts_threads = true};
   std::vector<ledger::Step>& steps = request.decide.steps;
   absl::flat_hash_map<std::string_view, Event::Op> last;
   std::vector<ChainPtr> before;

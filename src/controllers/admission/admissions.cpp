@@ -70,7 +70,12 @@ void Admissions::add(RequestId id, Write write) {
   ready_.push(id, kind_of(write, puts), is_upkeep);
   std::shared_ptr<Request> request;
   if (puts > 0 || (!is_upkeep && write.dry_run))
-    request = std::make_shared<Request>(Request{std::move(*decide), write.dry_run, write.make_room, !write.draft});
+    request = std::make_shared<Request>(Request{.decide = std::move(*decide),
+                                                .dry_run = write.dry_run,
+                                                .make_room = write.make_room,
+                                                .explain = !write.draft,
+                                                .stays_booked = write.draft,
+                                                .starts_threads = true});
   const Iterator entry = by_id_[id] = pending_.try_emplace(pending_.end(), id, std::move(write), puts, context_.now());
   entry->second.request = std::move(request);
 }
@@ -235,6 +240,7 @@ void Admissions::plan(Iterator entry) {
       previewed->results = preview(*request);
     } else {
       previewed->draft = {request, &request->decide};
+      for (GrantPtr& grant : std::exchange(booked, {})) workspace.foreseen->push_back({std::move(grant), true});
     }
     for (const ledger::Move& move : request->decide.moves) previewed->moved.push_back(move.id);
     std::ranges::sort(previewed->moved);

@@ -71,7 +71,8 @@ class Attempt {
     for (ledger::Put* put : puts) applicants.push_back({put->spec, std::exchange(put->grants, {})});
     const std::vector<Applicant> as_given = can_reuse() ? applicants : std::vector<Applicant>();
     const auto is_placed = [](const Applicant& applicant) { return !applicant.grants.empty(); };
-    plan_together(planner_, applicants, {request_.is_all_or_none(), !reused_ && !request_.reusable.empty()}, progress_);
+    TogetherOptions options{request_.is_all_or_none(), !reused_ && !request_.reusable.empty(), request_.starts_threads};
+    plan_together(planner_, applicants, options, progress_);
     if (!std::ranges::all_of(applicants, is_placed) && can_reuse()) {
       for (std::size_t index = 0; index < puts.size(); ++index) {
         release_all(planner_, applicants[index].grants);
@@ -79,7 +80,8 @@ class Attempt {
       }
       // Only now: a reusable grant may have drained meanwhile, and a new one that equals it must not be taken for it.
       reuse();
-      plan_together(planner_, applicants, {request_.is_all_or_none()}, progress_);
+      options.one_order = false;
+      plan_together(planner_, applicants, options, progress_);
     }
     for (std::size_t index = 0; index < puts.size(); ++index) {
       puts[index]->grants = applicants[index].grants;
@@ -336,7 +338,7 @@ Grants plan_steps(planner::Planner& planner, Request& request, job_pool::Progres
   }
   progress.done = steps.size();
   if (request.dry_run) request.reused = attempt.grants_in_the_way();
-  return attempt.finish(placed && !request.dry_run && !progress.abandoned);
+  return attempt.finish((request.dry_run ? request.stays_booked : placed) && !progress.abandoned);
 }
 
 Grants plan_as_given(planner::Planner& planner, Request& request, job_pool::Progress& progress) {
@@ -438,6 +440,7 @@ std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, 
         has_other_specs |= give_up_impossible_copy(*put, request.present[index].get());
     }
     if (!has_other_specs) return booked;
+    release_all(planner, booked);
     for (ledger::Step& step : steps) {
       auto* put = std::get_if<ledger::Put>(&step);
       if (put == nullptr) continue;

@@ -22,7 +22,9 @@ struct Request {
   ledger::Decide decide;  // gets its grants or refusals
   bool dry_run = false;
   bool make_room = false;
-  bool explain = true;  // as in planner::PlanOptions
+  bool explain = true;          // as in planner::PlanOptions
+  bool stays_booked = false;    // a draft whose grants are about to be put, so releasing them would be in vain
+  bool starts_threads = false;  // as in TogetherOptions
   std::int64_t plans_for_advice = kPlansForAdvice;
 
   bool resumes = false;  // the ledger has taken its last plan, so the later waves of that plan still stand
@@ -61,7 +63,7 @@ void read_ledger(const ledger::Ledger& ledger, Request& request);
 absl::flat_hash_map<std::string_view, std::vector<GrantPtr>> reusable_by_chain(const Request& request);
 
 // Plans the puts as a whole, and tries first the grants that they come with. The planner must mirror the ledger that
-// was read. If all are placed and it is no dry run, their grants stay booked and are returned; otherwise nothing does.
+// was read. If all are placed and it is no dry run, or with `stays_booked`, their grants stay booked and are returned.
 std::vector<GrantPtr> plan_request(planner::Planner& planner, Request& request, job_pool::Progress& progress);
 
 // For a request that has just been planned. It leaves the planner as it was.

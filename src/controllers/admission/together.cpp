@@ -8,8 +8,11 @@
 #include <tuple>
 #include <utility>
 
+#include "admission/holders.h"
 #include "admission/precedence.h"
+#include "admission/zone_drafts.h"
 #include "model/graph.h"
+#include "planner/grant_search.h"
 
 namespace hollowmere::admission {
 namespace {
@@ -19,6 +22,9 @@ constexpr std::int64_t kPlansForEach = 100;
 constexpr std::int64_t kMostPlans = 6'000;
 constexpr std::int64_t kMostPlansInAll = 40'000;  // with all sizes of batch
 constexpr std::int64_t kPlansInARefusal = 4;
+// The left-overs and their rivals get a search of their own if they are at most one in so many, of at least so many.
+constexpr std::size_t kApplicantsForARival = 3;
+constexpr std::size_t kLeastForRivals = 32;
 
 using Order = std::vector<std::uint32_t>;
 
@@ -74,12 +80,16 @@ Spec with_fewer_seats(Spec spec, std::size_t seats) {
 
 class Search {
  public:
+  // Whose order is sought. A port has no slots, so little can be won there by a search beyond the fixed orders.
+  enum class Scope : std::uint8_t { whole, rivals, rivals_at_ports };
+
   Search(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
-         job_pool::Progress& progress)
+         job_pool::Progress& progress, Scope scope = Scope::whole)
       : planner_(planner),
         applicants_(applicants),
         options_(options),
         progress_(progress),
+        scope_(scope),
         alone_(applicants.size(), Alone::untried) {}
 
   // Leaves the best booked.
@@ -119,10 +129,12 @@ class Search {
     if (any_suggested && attempt(by_priority(hardest_first), true)) return true;
     if (attempt(by_priority(hardest_first))) return true;
     const Order promoted = promote_unplaced(by_priority(hardest_first));
+    if (attempt_rivals_first(by_priority(hardest_first))) return true;
     // If all can fit, priority decides nothing and only narrows the search.
     if (attempt(hardest_first) || attempt(by_priority(given)) || attempt(given)) return true;
     // When too much is asked for, the hardest are the worst bargain.
     if (!options_.all_or_none && attempt(smallest_first(applicants_, given))) return true;
+    if (scope_ == Scope::rivals_at_ports && !options_.all_or_none) return true;
     const bool has_priorities = by_priority(hardest_first) != hardest_first;
     return improve(has_priorities ? hardest_first : promoted, false, plans_left_ / 8) || improve(promoted, true, 0);
   }
@@ -182,6 +194,64 @@ class Search {
     for (std::uint32_t index = 0; take_suggested && index < applicants_.size(); ++index) {
       if (book_all(planner_, applicants_[index].grants)) last_[index] = applicants_[index].grants;
     }
+    return fill_up(order) || options_.one_order || progress_.abandoned;
+  }
+
+  // Most refusals in a large set have a local cause, such as one camera too many behind a cable. So those that are left
+  // over get a search with only their rivals, and the others then go around them. As many as are left over even so
+  // would be in any order of the whole. True if there are no more than that.
+  bool attempt_rivals_first(Order order) {
+    const auto are_few = [&](std::size_t count) { return count * kApplicantsForARival <= applicants_.size(); };
+    if (scope_ != Scope::whole || most_seats_ < kMaxSeats || applicants_.size() < kLeastForRivals ||
+        !are_few(std::ranges::count_if(last_, &Grants::empty)))
+      return false;
+    const absl::flat_hash_set<ResourceIndex> lacking = resources_lacking();
+    const auto holds_one = [&](const GrantPtr& grant) {
+      return std::ranges::any_of(grant->hops, [&](const Hop& hop) { return lacking.contains(hop.resource); });
+    };
+    Order members;
+    std::vector<Applicant> rivals;
+    for (std::uint32_t index = 0; index < last_.size(); ++index) {
+      if (!last_[index].empty() && std::ranges::none_of(last_[index], holds_one)) continue;
+      members.push_back(index);
+      rivals.push_back({applicants_[index].spec, applicants_[index].grants});
+    }
+    if (!are_few(rivals.size())) return false;
+
+    clear();
+    const auto is_port = [&](ResourceIndex resource) { return planner_.search().plant().is_paced(resource); };
+    const Scope scope = std::ranges::all_of(lacking, is_port) ? Scope::rivals_at_ports : Scope::rivals;
+    Placement placed = Search(planner_, rivals, options_, progress_, scope).run();
+    booked_ = true;
+    for (std::size_t place = 0; place < members.size(); ++place) last_[members[place]] = std::move(placed[place]);
+    std::erase_if(order, [&](std::uint32_t index) { return std::ranges::binary_search(members, index); });
+    for (const std::uint32_t index : order) {
+      if (!book_all(planner_, last_[index])) last_[index].clear();
+    }
+    if (!fill_up(order)) return false;
+    for (const std::uint32_t index : members) {
+      if (last_[index].empty()) alone_[index] = Alone::refused;
+    }
+    // A tie would otherwise have all of them booked once more.
+    if (merit_of(last_) == merit_of(best_)) std::tie(best_, last_is_best_) = std::pair(last_, true);
+    return true;
+  }
+
+  // As the refusals of those that are left over name them.
+  absl::flat_hash_set<ResourceIndex> resources_lacking() {
+    absl::flat_hash_set<ResourceIndex> lacking;
+    for (std::uint32_t index = 0; index < last_.size(); ++index) {
+      if (!last_[index].empty() || alone_[index] == Alone::refused) continue;
+      const planner::Plan plan = planner_.plan(*applicants_[index].spec);
+      const Refusal* refusal = std::get_if<Refusal>(&plan);
+      if (const auto resource = refusal != nullptr ? resource_at_fault(*refusal) : std::nullopt)
+        lacking.insert(*resource);
+    }
+    return lacking;
+  }
+
+  // Plans those of the order that have no place yet, and notes the result. True if they all get one.
+  bool fill_up(const Order& order) {
     bool complete = true;
     std::size_t done = 0;
     for (const std::uint32_t index : order) {
@@ -196,7 +266,7 @@ class Search {
     last_is_best_ = best_.empty() || merit_of(last_) > merit_of(best_);
     if (last_is_best_) best_ = last_;
     if (score_of(applicants_, last_) >= score_of(applicants_, best_by_priority_)) best_by_priority_ = last_;
-    return complete || options_.one_order || progress_.abandoned;
+    return complete;
   }
 
   // No order helps one that has no place even by itself. True if that ends the search.
@@ -245,6 +315,7 @@ class Search {
   std::span<Applicant> applicants_;
   TogetherOptions options_;
   job_pool::Progress& progress_;
+  Scope scope_;
   std::int64_t plans_left_ = 0;
   std::vector<Alone> alone_;
   std::size_t most_seats_ = kMaxSeats;
@@ -272,6 +343,7 @@ RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant) {
 void plan_together(planner::Planner& planner, std::span<Applicant> applicants, TogetherOptions options,
                    job_pool::Progress& progress) {
   if (applicants.empty()) return;
+  if (std::exchange(options.starts_threads, false) && plan_zone_by_zone(planner, applicants, options, progress)) return;
   std::vector<Grants> best = Search(planner, applicants, options, progress).run();
   for (std::size_t index = 0; index < applicants.size(); ++index) applicants[index].grants = std::move(best[index]);
 }

@@ -20,6 +20,7 @@ RefusalPtr place_or_explain(planner::Planner& planner, Applicant& applicant);
 struct TogetherOptions {
   bool all_or_none = false;  // the search may stop once it knows that one has no place
   bool one_order = false;
+  bool starts_threads = false;  // for a large set, as zone_drafts.h says
 };
 
 // Places as many as it can, and at least as many as the order given would. One that is left over then puts out the
