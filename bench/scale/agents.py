@@ -75,8 +75,43 @@ class Steps:
         time.sleep(float(seconds))
         return {}
 
-    def load(self) -> Json:
-        return {"load": self.site.replay(self.site.puts)["load"]} | self.site.summary()
+    def load(self, way: str = "replay") -> Json:
+        """Puts all chains: by `replay`, by `apply`, or by one `post` to the API."""
+        site, chains = self.site, [put["chain"] for put in self.site.puts]
+        if way == "replay":
+            return self._timed(lambda: {"load": site.replay(site.puts)["load"]})
+        return self._apply(chains) if way == "apply" else self._post(chains)
+
+    def model(self, count: str = "5000", *options: str) -> Json:
+        """Gives so many chains other programs, with `apply` and its options."""
+        name = f"-{self.dice.randrange(1000)}"
+        return self._apply([chain | {"stages": [stage | {"program": stage.get("program", "model") + name}
+                                                for stage in chain["stages"]]}
+                            for chain in (put["chain"] for put in self.site.puts[:int(count)])], *options)
+
+    def _apply(self, chains: list[Json], *options: str) -> Json:
+        file = self.site.folder / "chains.json"
+        file.write_text(json.dumps(chains))
+        return self._timed(lambda: {"said": self.site.cli("apply", "-f", file, *options, expect=None).stdout[-160:]})
+
+    def _post(self, chains: list[Json]) -> Json:
+        body = json.dumps({"changes": [{"op": "put", "chain": chain} for chain in chains]})
+
+        def post() -> Json:
+            connection = self.site.connect(0, 120)
+            connection.request("POST", "/v1/changeovers?wait=running", body, self.site.headers)
+            response = connection.getresponse()
+            return {"status": response.status, "answer_mb": len(response.read()) >> 20}
+
+        return self._timed(post)
+
+    def _timed(self, job: Callable[[], Json]) -> Json:
+        """Adds how long it took, and the core-seconds of each kind of thread in each controller."""
+        before, began = [thread_seconds(pid) for pid in self.site.pids()], time.monotonic()
+        result = job() | {"wall_s": round(time.monotonic() - began, 2)}
+        after = [thread_seconds(pid) for pid in self.site.pids()]
+        used = {name: [round(now[name] - was[name], 1) for was, now in zip(before, after)] for name in list(after[0])}
+        return result | {"core_s": {name: row for name, row in used.items() if max(row) > 0.1}} | self.site.summary()
 
     def fill(self, count: str) -> Json:
         """Puts copies of random chains, as far as they fit."""
