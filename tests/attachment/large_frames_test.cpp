@@ -91,6 +91,33 @@ TEST_F(LargeFrames, AreCopiedByAnotherThreadAndReachTheStageWholeAndInARow) {
   }
 }
 
+// N2720
+TEST_F(LargeFrames, ThatWereCopiedAheadAreHandedOverOnlyWhenWhole) {
+  hm_program& stage = attach(kModel);
+  for (std::uint32_t tag = 0; tag < 6; ++tag) {
+    const Buffer input = tensor(tag);
+    agent->copy_ahead(kModel, input, now + 1h);
+    call(tag, input);
+    EXPECT_TRUE(holds(next_of(stage), input));
+    hm_done(&stage, 0);
+    ASSERT_EQ(poll().done.size(), 1);
+  }
+}
+
+TEST_F(LargeFrames, AreNotCopiedAgainAtTheCallUnlessTheirCopyHasBeenLetGo) {
+  hm_program& stage = attach(kModel);
+  for (const bool is_let_go : {false, true}) {
+    const Buffer input = tensor(1, 20'000);
+    agent->copy_ahead(kModel, input, is_let_go ? now : now + 1h);
+    poll();
+    input.data()[0] = ~input.data()[0];
+    call(1, input);
+    EXPECT_EQ(holds(next_of(stage), input), is_let_go);
+    hm_done(&stage, 0);
+    ASSERT_EQ(poll().done.size(), 1);
+  }
+}
+
 TEST_F(LargeFrames, AreNotOvertakenByASinksNextResult) {
   hm_program& sink = attach(kScreen);
   now = host_time(monotonic_now()) + 1h;

@@ -251,6 +251,9 @@ class Runner final : private carrier::Host, private carrier::Network {
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override {
     return programs_ == nullptr ? attachment::Buffer(size) : programs_->buffer_for(program, size);
   }
+  void copy_ahead(const attachment::Program& program, const attachment::Buffer& frame, HostTime until) override {
+    if (programs_ != nullptr) programs_->copy_ahead(program, frame, until);
+  }
   void call(const attachment::Program& program, attachment::Turn turn) override {
     if (programs_ == nullptr) return unanswered_.done.push_back({turn.tag, attachment::Cause::absent});
     programs_->call(program, std::move(turn), host_time(monotonic_now()));

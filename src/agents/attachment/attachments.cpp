@@ -127,6 +127,7 @@ class Attachments::State {
   // Answers are read first, so that an agent which woke late does not blame a program that was on time.
   void poll(HostTime now) {
     if (now >= bells.next_ring()) bells.ring();
+    copier_.sweep(now);
     if (now >= accept_again_) {
       CHECK(watch(EPOLL_CTL_MOD, listener_.descriptor(), EPOLLIN | EPOLLONESHOT));
       accept_again_ = kNoTime;
@@ -208,6 +209,13 @@ class Attachments::State {
     lock.unlock();
     std::optional<Buffer> shared = room.arena ? room.arena->allocate(size, room.limit) : std::nullopt;
     return shared ? std::move(*shared) : Buffer(size);
+  }
+
+  void copy_ahead(const Program& program, const Buffer& frame, HostTime until) {
+    const auto entry = entries.find(program);
+    if (entry == entries.end()) return;
+    const auto [arena, limit] = entry->second.crew->waiting_room();
+    copier_.copy_ahead(frame, *arena, limit, until);
   }
 
   Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
@@ -509,6 +517,9 @@ std::size_t Attachments::ready(const Program& program) const {
 void Attachments::expect(const Program& program, const Room& room) { state_->expect(program, room); }
 
 Buffer Attachments::buffer_for(const Program& program, std::size_t size) { return state_->buffer_for(program, size); }
+void Attachments::copy_ahead(const Program& program, const Buffer& frame, HostTime until) {
+  state_->copy_ahead(program, frame, until);
+}
 
 void Attachments::call(const Program& program, Turn turn, HostTime now) {
   const auto entry = state_->entries.find(program);

@@ -221,6 +221,9 @@ class Attachments {
   // Room for a frame that is meant for this stage or sink. One that was gathered here is handed over without a copy.
   // This call alone is for any thread.
   Buffer buffer_for(const Program& program, std::size_t size);
+  // The frame is likely to be an input of that stage before that time. It is copied now, so that no lane waits for
+  // that.
+  void copy_ahead(const Program& program, const Buffer& frame, HostTime until);
 
   // Gives the turn to a free process, with the rest of its batch, at once or as soon as there is one. Exactly one Done
   // comes of it, from a later poll(), and no later than the first at or after `finish_by`.

@@ -55,9 +55,13 @@ void Process::fetch_pages(std::size_t output_bytes) {
 // Returns where the process finds them.
 std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
   if (bytes.size() == 0) return 0;
-  std::optional<Buffer> shared = inputs_->offset_of(bytes, reach_) ? bytes : inputs_->allocate(bytes.size(), reach_);
-  if (!shared) return std::nullopt;
-  if (shared->data() != bytes.data()) copier_.copy(bytes, *shared, loan.finish_by(), copies_);
+  std::optional<Buffer> shared =
+      inputs_->offset_of(bytes, reach_) ? bytes : copier_.take_copy(bytes, *inputs_, reach_, copies_);
+  if (!shared) {
+    shared = inputs_->allocate(bytes.size(), reach_);
+    if (!shared) return std::nullopt;
+    copier_.copy(bytes, *shared, loan.finish_by(), copies_);
+  }
   return inputs_->offset_of(loan.inputs.emplace_back(std::move(*shared)), reach_);
 }
 

@@ -93,6 +93,7 @@ void Dispatcher::run(Arrive task) {
   if (is_state_return(*flow, label.frame.hop)) witnessing_.show_witness(*flow, task.message);
   // A triggered source's turn is given up only at its last chance, and an empty message takes none of its slots' time.
   if (task.message.is_idle()) task.at_us = std::min(task.at_us, label.frame.release_us);
+  calls_.expect_input(*flow, task.message, now_);
   // If this host is late with a message that came in time, the lateness counts on the next hop.
   forwarder_.arrive(*flow, std::move(task.message), task.at_us, now_);
   // A state that waits for a frame does not show that one was sent.

@@ -24,6 +24,8 @@ class Host {
   // These are Attachments' calls of the same names.
   virtual void expect(const attachment::Program& /*program*/, const attachment::Room& /*room*/) {}
   virtual attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) = 0;
+  virtual void copy_ahead(const attachment::Program& /*program*/, const attachment::Buffer& /*frame*/,
+                          HostTime /*until*/) {}
   virtual void call(const attachment::Program& program, attachment::Turn turn) = 0;
   virtual void deliver(const attachment::Program& sink, attachment::Result result) = 0;
   virtual void announce_turns(const attachment::Program& /*source*/, HostTime /*first*/) {}

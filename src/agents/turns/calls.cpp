@@ -13,6 +13,7 @@ namespace {
 using attachment::Cause;
 
 constexpr Micros kAwaitOverrun = 2 * kSecond;
+constexpr std::size_t kWorthCopyingAhead = 16'384;
 
 Fate fate_of(Cause cause, bool host_was_late) {
   switch (cause) {
@@ -259,6 +260,14 @@ void Calls::call_stage(const Flow& flow, Message message, std::vector<Message> i
     message.drop(seen.fate);
   }
   answered_.push_back({std::move(message)});
+}
+
+void Calls::expect_input(const Flow& flow, const Message& message, const Moment& now) {
+  if (message.payload.size() < kWorthCopyingAhead || is_state_return(flow, message.label.frame.hop)) return;
+  for (const std::uint32_t hop : flow.places[message.label.frame.hop].next) {
+    if (flow.legs[hop].is_link) continue;
+    host_.copy_ahead(stage_on(flow, hop), message.payload, on_host(deadline_of(flow, message.label), now));
+  }
 }
 
 void Calls::inherit(const Flow& flow, const Moment& now) {

@@ -53,6 +53,8 @@ class Calls {
 
   // The process before this one may have given the flow's sources their turns, up to a period ahead.
   void inherit(const Flow& flow, const Moment& now);
+  // The message has come to the place that it names. The stages that follow there will want it in their memory.
+  void expect_input(const Flow& flow, const Message& message, const Moment& now);
   // The message will be among `take_answered`, with the program's output or its fault. Its hop does not change.
   void call_source(const Flow& flow, Message message, Micros finish_us, Micros of_use_us, const Moment& now);
   // For a triggered source, which gets no turns (ends/triggers.h).
