@@ -8,7 +8,7 @@ import harness
 
 class MeasureHost(harness.TestCase):
     def measured(self, *prefix):
-        done = subprocess.run([*prefix, harness.BINARY, "measure-host", "--seconds", "1", "-o", "json"],
+        done = subprocess.run([*prefix, harness.BINARY, "measure-host", "-o", "json"],
                               capture_output=True, encoding="utf-8", timeout=3 * harness.PATIENCE_S, check=True)
         self.assertNotIn("not_timed", done.stderr)
         return json.loads(done.stdout)

@@ -37,8 +37,6 @@ int measure_host(const Arguments& arguments) {
     print_profile(time_pauses(arguments.integer("--pauses", 1, 86'400)), "host", 0.95, kHops, arguments.json());
     return kOk;
   }
-  // Scripts for release 0.6.0 give it.
-  if (arguments.has("--seconds")) (void)arguments.number("--seconds", 0.5, 600);
   const Machine machine = self_timing::time_this_machine({}, true);
   // How many of these fit, each by itself.
   const auto times = [&](const AgentWork& work) { return static_cast<std::int64_t>(1 / use_of(machine, work).share); };
@@ -76,8 +74,7 @@ const Registration kMeasureHost({
     "On this machine",
     "measure-host",
     "Show how many real frames an agent can carry on this machine",
-    {{"--pauses", "Instead, watch this machine's pauses for so many seconds, and print them as a jitter profile"},
-     {"--seconds", "Has no effect any more"}},
+    {{"--pauses", "Instead, watch this machine's pauses for so many seconds, and print them as a jitter profile"}},
     measure_host,
 });
 

@@ -103,6 +103,16 @@ std::vector<Jitter::Point> read_table(const Field& field) {
   return table;
 }
 
+// A bound on both. It has no table unless both have one.
+Jitter worse_of(const Jitter& one, const Jitter& other) {
+  Jitter both{one.name + "-or-" + other.name};
+  if (one.table.empty() || other.table.empty()) return both;
+  std::ranges::set_union(one.table, other.table, std::back_inserter(both.table), {}, &Jitter::Point::us,
+                         &Jitter::Point::us);
+  for (Jitter::Point& point : both.table) point.tail = std::max(one.exceeds(point.us), other.exceeds(point.us));
+  return both;
+}
+
 Jitter read_profile(std::string_view name, const Field& field) {
   if (const char* fault = name_fault(name)) field.fail(fmt::format("the profile's name {}", fault));
   const Fields shape(field, {"exponential_p99_us", "table"});
@@ -121,13 +131,14 @@ std::string description_of(const Fields& fields) {
   return std::string(description->text());
 }
 
-constexpr std::array<Column, 15> kNodeColumns{
+constexpr std::array<Column, 16> kNodeColumns{
     {{"id", Column::text, true},
      {"kind", Column::word, true},
      {"zone"},
      {"lanes", Column::number},
      {"labels", Column::list, false, "tags capabilities"},
      {"jitter", Column::text, false, "pdv profile"},
+     {"pauses"},
      {"memory_mb", Column::number, false, "mem ram vram mb mib gb gib"},
      {"passive", Column::flag},
      {"buffer_bytes", Column::number, false, "bytes", true},
@@ -266,9 +277,10 @@ class LayoutReader {
   void read_node(const Field& field) {
     Mistakes mistakes;
     const Fields fields = mistakes.fields_of(
-        field, {"id", "kind", "zone", "lanes", "labels", "jitter", "memory_mb", "passive", "buffer_bytes",
+        field, {"id", "kind", "zone", "lanes", "labels", "jitter", "pauses", "memory_mb", "passive", "buffer_bytes",
                 "port_buffer_bytes", "stall", "send_window_us", "host", "class", "carry_mbps", "description"});
     Node& node = layout_.nodes.emplace_back();
+    pauses_.push_back(kNoJitter);
     mistakes.attempt([&] { node.id = new_id(fields.get("id"), nodes_); });
     const bool has_kind = mistakes.attempt([&] {
       node.kind = static_cast<NodeKind>(fields.get("kind").one_of({"device", "edge", "switch"}));
@@ -327,6 +339,13 @@ class LayoutReader {
     read("stall", [&](const Field& /*name*/) {
       if (const JitterIndex profile = jitter_of(fields, "stall"); profile != kNoJitter) node.stall = profile;
     });
+    read("pauses", [&](const Field& name) {
+      if (fields.find("host")) name.fail("a device with a host runs no agent: declare this on its hosts");
+      const JitterIndex profile = pauses_.back() = jitter_of(fields, "pauses");
+      if (profile == kNoJitter) return;
+      if (node.kind == NodeKind::network_switch) node.stall = node.stall.value_or(profile);
+      if (node.kind != NodeKind::network_switch && node.jitter == kNoJitter) node.jitter = profile;
+    });
     read("send_window_us",
          [&](const Field& us) { node.send_window_us = us.integer<std::int32_t>(0, kMaxSendWindowUs); });
     read("host", [&](const Field& hosts) {
@@ -381,7 +400,7 @@ class LayoutReader {
 
   // A frame that can be held up for any time can meet any number of others in the next queue.
   void check_jitter_ends(const Fields& fields, const Link& link) const {
-    if (link.jitter == kNoJitter || layout_.profiles.size() != profile_by_name_.size() ||
+    if (link.jitter == kNoJitter || layout_.profiles.size() != profile_by_name_.size() + worse_of_.size() ||
         layout_.nodes.size() != nodes_.next)
       return;
     for (const NodeIndex end : {link.a, link.b}) {
@@ -417,6 +436,26 @@ class LayoutReader {
     });
   }
 
+  // A link between two agents waits for the machine that sends, which may be either.
+  JitterIndex inherited_jitter(const Field& field, const Link& link) {
+    const auto runs_no_agent = [&](NodeIndex end) {
+      return layout_.nodes[end].passive || !layout_.nodes[end].hosts.empty();
+    };
+    const auto [one, other] = std::minmax(pauses_[link.a], pauses_[link.b]);
+    if (runs_no_agent(link.a) || runs_no_agent(link.b)) return kNoJitter;
+    if (one == kNoJitter || one == other) return other;
+    const auto [known, is_new] = worse_of_.try_emplace({one, other}, layout_.profiles.size());
+    if (!is_new) return known->second;
+    Jitter both = worse_of(layout_.profiles[one], layout_.profiles[other]);
+    if (both.table.empty() || both.table.size() > kMaxTablePoints || name_fault(both.name) != nullptr ||
+        std::ranges::count(layout_.profiles, both.name, &Jitter::name) > 0) {
+      worse_of_.erase(known);
+      field.fail("its two machines' pauses cannot be joined into one table, so state its own jitter");
+    }
+    layout_.profiles.push_back(std::move(both));
+    return known->second;
+  }
+
   void read_link(const Field& field) {
     Mistakes mistakes;
     const Fields fields =
@@ -431,6 +470,8 @@ class LayoutReader {
     });
     mistakes.attempt([&] { link.jitter = jitter_of(fields); });
     if (has_nodes_ && mistakes.empty()) mistakes.attempt([&] { check_jitter_ends(fields, link); });
+    if (mistakes_.empty() && mistakes.empty() && link.jitter == kNoJitter)
+      mistakes.attempt([&] { link.jitter = inherited_jitter(field, link); });
     mistakes.attempt([&] {
       if (const auto bytes = fields.find("other_bytes")) link.other_bytes = bytes->integer<std::int32_t>(0, kMaxBytes);
     });
@@ -444,6 +485,8 @@ class LayoutReader {
   Layout layout_;
   Mistakes mistakes_;
   Indices profile_by_name_;
+  std::vector<JitterIndex> pauses_;  // by node
+  absl::flat_hash_map<std::pair<JitterIndex, JitterIndex>, JitterIndex> worse_of_;
   Parts nodes_{"nodes"};
   Parts links_{"links"};
   std::vector<NodeIndex> hosted_;  // the devices that name hosts
