@@ -6,6 +6,7 @@
 #include "model/graph.h"
 #include "model/seats.h"
 #include "model/segment.h"
+#include "model/timers.h"
 #include "model/walk.h"
 
 namespace hollowmere::simulation {
@@ -15,8 +16,8 @@ namespace {
 constexpr Micros kClockCorrection = 50;
 // A parcel is read within this time.
 constexpr Micros kReading = 100;
-// For so long after trouble on its node, a frame may have to wait for those that were held up.
-constexpr Micros kAftermath = 250 * kMillisecond;
+// For so long after trouble on its node, a frame may have to wait for those that were held up. None goes later.
+constexpr Micros kAftermath = micros(timers::kTimeToHear);
 
 }  // namespace
 
@@ -78,11 +79,11 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
     if (release_us % micros(turn.instance.period) != booking.release_us) continue;
     const Micros age_us = call.at - micros(turn.instance.release);
     if (was_skewed(node, world_.now() - age_us)) continue;
-    // After a step of its clock an agent's plant time jumps, and times before a jump do not compare with those after
-    // it.
+    // After a step of its own clock or a controller's, an agent's plant time jumps. Times before a jump do not compare
+    // with those after it.
     const Micros offset_us = world_.now() - (release_us + age_us);
     const Micros jump_us = std::abs(offset_us - std::exchange(offsets_us_[node], offset_us));
-    if (jump_us > kClockCorrection && breakdowns_.stepped_at(node) != kNever) uses_.erase(node);
+    if (jump_us > (breakdowns_.stepped_at(node) != kNever ? kClockCorrection : kMillisecond)) uses_.erase(node);
     const Use as_called{release_us + age_us, release_us + age_us + call.run_time, call.program, true};
     // A link's delay may be added only after its parcels have been read.
     const bool came_in_time = came_us + kReading + kClockCorrection <= booking.from_us && came_us >= 0 &&
@@ -95,7 +96,7 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
       world_.require(age_us + call.run_time <= booking.until_us, "an early call for {} ends {} us after its booking",
                      turn.instance.chain, age_us + call.run_time - booking.until_us);
       use = as_called;
-    } else if (came_us > booking.until_us) {
+    } else if (came_us > (booking.is_one_chance ? booking.from_us + kReading : booking.until_us)) {
       world_.count("late calls held against others' bookings");
       use = as_called;
     } else if (came_in_time && is_calm) {
@@ -104,9 +105,11 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
                      "a frame of {} that came in time is done {} us after its booking on {}", turn.instance.chain,
                      age_us + call.run_time - booking.until_us, record_.tables().plant->nodes()[node].id);
     }
-    if (!use && booking.is_one_chance && age_us >= booking.from_us && age_us <= booking.from_us + kClockCorrection &&
-        came_us <= booking.from_us)
-      use = {release_us + booking.from_us, release_us + booking.from_us + call.run_time, call.program};
+    if (use || !booking.is_one_chance || age_us < booking.from_us || came_us > booking.from_us) continue;
+    // A call that its own host has held up may meet any other. One that has only waited has its lane all the same.
+    const bool is_on_time = age_us <= booking.from_us + kClockCorrection;
+    const Micros from_us = release_us + (is_on_time ? booking.from_us : age_us);
+    if (is_on_time || is_calm) use = {from_us, from_us + call.run_time, call.program};
   }
   if (use) require_lanes(node, *use);
 }

@@ -471,9 +471,21 @@ bool Breakdowns::is_one_part(const Breakdown& breakdown) {
   return breakdown.kind < Kind::process_dies && (breakdown.kind != Kind::one_way || breakdown.parts.size() == 1);
 }
 
-bool Breakdowns::explains(PartIndex part) const {
-  if (!plant_->has_part(part)) return true;  // it has been added since, and no chain leads to it
+bool Breakdowns::explains(const Plant& plant, PartIndex part) const {
   const std::uint32_t index = index_of_part(part);
+  // No fault is drawn for a device that has been added since, or for its cable. They fare as its switch and hosts do.
+  if (!plant_->has_part(part)) {
+    const NodeIndex device = is_link_part(part) ? plant.links()[index].b : NodeIndex(index);
+    const auto is_explained = [&](NodeIndex node) { return explains(plant, node_part(node)); };
+    return is_explained(plant.ports(device).front().to) ||
+           std::ranges::any_of(plant.nodes()[device].hosts, is_explained);
+  }
+  const auto silences_its_switch = [&](const Breakdown* each) {
+    return each->kind <= Kind::silence_node && std::ranges::any_of(plant.ports(index), [&](const Plant::Port& port) {
+             return std::ranges::count(each->parts, node_part(port.to)) > 0;
+           });
+  };
+  if (!is_link_part(part) && plant.is_hosted(index) && std::ranges::any_of(present_, silences_its_switch)) return true;
   const auto is_near = [&](NodeIndex node, const Agents::Host* host) {
     const NodeIndex home = plant_->home(node);
     return host != nullptr && (home == host->node || !links_between(agents_.host_of(home), *host).empty());

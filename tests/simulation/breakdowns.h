@@ -96,8 +96,8 @@ class Breakdowns {
   [[nodiscard]] bool has_broken_model(const Spec& spec, Micros at = kNever) const;
   // Whether protection is meant for it. A device fails with its switch.
   [[nodiscard]] static bool is_one_part(const Breakdown& breakdown);
-  // Whether something is wrong with the part's agents or their neighbours.
-  [[nodiscard]] bool explains(PartIndex part) const;
+  // Whether something is wrong with the part's agents or their neighbours. The plant is the present one.
+  [[nodiscard]] bool explains(const Plant& plant, PartIndex part) const;
   // Whether all its links to other agents are broken, or lead to a node that is. Or the same of its region, if no
   // controller hears that.
   [[nodiscard]] bool is_cut_off(NodeIndex node) const;

@@ -181,6 +181,10 @@ void Machine::call(const Program& program, attachment::Turn turn) {
   const Micros at = !is_there || mood == Mood::hung || mood == Mood::overrunning ? kNever
                     : is_source                                                  ? now + run_time
                                                                                  : take_lane(crew, run_time, latest);
+  if (is_source && at != kNever) {
+    const attachment::Instance& instance = batch[0].instance;
+    note_input(chain_key(instance.chain), micros(instance.name), std::max(at, micros(instance.release)));
+  }
   if (!is_source && (at == kNever || mood != Mood::well)) calm_since_ = std::max(calm_since_, latest);
   if (on_call && !is_source && at != kNever) tell_of_call(program, batch, run_time);
   for (const attachment::Turn& each : batch) {

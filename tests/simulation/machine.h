@@ -31,7 +31,7 @@ class Machine final : private carrier::Host, private carrier::Network {
     std::span<const attachment::Turn> turns;
     Micros at = 0;  // by the host's clock
     Micros run_time = 0;
-    std::vector<Micros> came_at;  // for each, when its last input was here; -kNever if none has crossed a link
+    std::vector<Micros> came_at;  // for each, when its last input was here; -kNever if that is not known
     Micros calm_since = 0;        // the host has not stalled since, and its models have all been there and well
   };
 
@@ -107,7 +107,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   attachment::Events events_;                                          // but for the answers
   std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
   std::map<GrantId, ChainKey> chains_;
-  std::map<std::pair<Micros, ChainKey>, Micros> came_at_;  // by instance: its last parcel, or its last job's end
+  std::map<std::pair<Micros, ChainKey>, Micros> came_at_;  // by instance: its last parcel or answer
   attachment::Uptake uptake_{};                            // of the last push
   Micros calm_since_ = 0;
   Micros due_at_ = kNever;   // of the next wake-up

@@ -541,7 +541,7 @@ void Outages::require_no_doubted_place(const Chain& before) const {
   for (PartIndex part = 0; part < tables.plant->part_bound(); ++part) {
     const Health& health = tables.health[part];
     if (tables.plant->has_part(part) && health.mode == Mode::open && health.condition > Condition::held &&
-        !breakdowns_.explains(part))
+        !breakdowns_.explains(*tables.plant, part))
       doubted.push_back(part);
   }
   if (doubted.empty()) return;
@@ -551,7 +551,10 @@ void Outages::require_no_doubted_place(const Chain& before) const {
   };
   if (has_place()) return;
   for (const PartIndex part : doubted) planner.set_open(part, true);
-  world_.require(!has_place(), "{} is revoked while a place for it is in doubt for no fault of its own", before.id());
+  std::vector<std::string> names;
+  for (const PartIndex part : doubted) names.push_back(tables.plant->part_id(part));
+  world_.require(!has_place(), "{} is revoked while a place for it is in doubt for no fault of its own: {}",
+                 before.id(), fmt::join(names, " "));
 }
 
 // A sink that has not heard of the end of a duty counts misses that it takes back later, so it is not read meanwhile.
