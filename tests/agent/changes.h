@@ -37,9 +37,7 @@ class Changes : public testing::Test {
   explicit Changes(bool one_process = false, double traffic = 0, std::int32_t hyperperiod_us = 2 * kPeriod,
                    const std::vector<Link>& more_links = {})
       : rig(one_process, traffic, {}, 1, hyperperiod_us, more_links) {
-    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(rig.plant().layout()), 1, true);
-    tables.programs = std::make_shared<const AttachedPrograms>();
-    ledger = ledger::Ledger(std::move(tables));
+    begin_ledger(rig.plant().layout());
     const std::array<feed::Order, 2> orders{ledger.tables().plant,
                                             feed::order::Attach{1, {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc}}};
     outlet_.take(orders, {});
@@ -48,6 +46,26 @@ class Changes : public testing::Test {
       return Carriers::Answer{run_us, call.program.name == "broken" ? Cause::failed : Cause::none};
     };
     run(50 * kMs);
+    attach_stages();
+  }
+
+  // For a test that needs each hop to begin when the one before it ends. Call it before the first put.
+  void declare_that_no_host_pauses() {
+    Layout layout = rig.plant().layout();
+    layout.profiles = {{.table = {{0, 0}}}};
+    for (Node& node : layout.nodes) node.jitter = node.kind == NodeKind::network_switch ? kNoJitter : 0;
+    for (Link& link : layout.links) link.jitter = 0;
+    begin_ledger(std::move(layout));
+    attach_stages();
+  }
+
+  void begin_ledger(Layout layout) {
+    ledger::Tables tables = ledger::genesis(std::make_shared<const Plant>(std::move(layout)), 1, true);
+    tables.programs = std::make_shared<const AttachedPrograms>();
+    ledger = ledger::Ledger(std::move(tables));
+  }
+
+  void attach_stages() {
     for (const NodeIndex edge : {kEdge1, kEdge2}) {
       for (const char* program : kPrograms) attach(edge, ProgramRole::stage, program);
     }

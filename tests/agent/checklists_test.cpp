@@ -303,6 +303,7 @@ TEST_F(Checklists, ASpecThatKillsItsSourcesProgramIsTakenBack) {
 }
 
 TEST_F(Checklists, SoIsOneThatKillsItsSinksProgram) {
+  declare_that_no_host_pauses();
   begin();
   ++spec.stages[0].out_bytes;
   put_model("v2", 0);

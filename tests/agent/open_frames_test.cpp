@@ -60,6 +60,7 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchTakesItsGraphsNewPhase) {
 }
 
 TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLastOldOne) {
+  declare_that_no_host_pauses();
   run_us = 4'000;
   spec = spec_of("c");
   spec.release_us = 9'000;
@@ -85,6 +86,7 @@ TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLast
 }
 
 TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
+  declare_that_no_host_pauses();
   spec.stages[0].on = {kEdge1};
   spec.release_us = 0;
   begin();

@@ -121,6 +121,7 @@ TEST_F(SharedLink, ACopyThatOvertakesTheLastParcelOfItsFrameArrivesToo) {
 }
 
 TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
+  declare_that_no_host_pauses();
   spec.protection = Protection::edge;
   begin();
   const auto last_of_v2 = std::ranges::find_if(carriers.calls, [](auto& call) { return call.program.name == "v2"; });
@@ -134,6 +135,7 @@ TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
 }
 
 TEST_F(SparedInputs, NoResultWaitsForAStandbyWhoseOwnComeLate) {
+  declare_that_no_host_pauses();
   spec.standby = true;
   begin();
   carriers.delays = [&, slow = Rig::address_of(rig.at(kEdge2))](const Carriers::Sent& parcel) {

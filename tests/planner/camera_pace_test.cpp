@@ -96,7 +96,7 @@ TEST_F(CameraPace, RisesIfTheDeadlineNeedsThatAndNeverFalls) {
 TEST_F(CameraPace, IsChosenAfreshForFramesOfAnotherSize) {
   build(100);
   const GrantPtr first = place_on(near);
-  spec.bytes /= 2;
+  spec.bytes /= 20;
   EXPECT_LT(pace_of(place_on(far)), pace_of(first));
 }
 

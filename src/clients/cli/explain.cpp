@@ -150,9 +150,8 @@ void print_batches(const json::value& grant) {
 void print_grant(const json::value& grant, const std::string& title, const std::string& source) {
   const auto proof = [&](const json::value& path) -> std::string {
     if (client::flag_of(grant, "unmeasured"))
-      return "Unmeasured: no jitter is declared on its path, so the proof holds only if no host pauses for longer than "
-             "a "
-             "wait below.";
+      return "Unmeasured: no jitter is declared on its path. It has the default waits below, and the proof holds only "
+             "if no host pauses for longer.";
     return fmt::format("Proven chance of a miss: at most {}.", rate_text(number_of(path, "miss_bound")));
   };
   const json::array& sinks = client::list_of(grant, "sinks");

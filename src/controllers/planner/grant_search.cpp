@@ -259,6 +259,12 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
     return Fit::too_slow;
   }
   placer_.open(spec, route_, filter);
+  for (const Ladder& waiting : waits_.ladders_for(topology_, spec, route_, filter, *ladder, allowed - ladder->span)) {
+    std::optional<Grant> grant = segments_.place(waiting, pass.anywhere);
+    if (!grant) continue;
+    if (accept(spec, filter, std::move(*grant), result)) return Fit::done;
+    placer_.open(spec, route_, filter);
+  }
   Slots span = allowed;
   for (int step = 0; step < kLaddersPerRoute && ladder->span < kForever; ++step) {
     if (std::optional<Grant> grant = segments_.place(*ladder, pass.anywhere)) {
@@ -360,6 +366,10 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
                        std::int64_t{hop.runs.front().amount} * (spec.period_us / plant().timing().slot_us), 0};
     count_full_stretch(*result.shortage, result);
     return false;
+  }
+  if (spec.attached && !filter.empty && filter.twin == nullptr) {
+    haste_.raise_rates(spec, grant, segments_.paces(), [&](const Grant& one) { return !ports().obstacle_to(one); });
+    if (!filter.is_branch) stagger(plant(), bookings_.occupancy(), spec, grant);
   }
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
   if (!fits_as_booked(proven)) return false;

@@ -3,10 +3,12 @@
 #include <optional>
 
 #include "planner/bound_search.h"
+#include "planner/haste.h"
 #include "planner/ladder_optimizer.h"
 #include "planner/placer.h"
 #include "planner/router.h"
 #include "planner/segment_fitter.h"
+#include "planner/spare_time.h"
 
 namespace hollowmere::planner {
 
@@ -54,6 +56,7 @@ class GrantSearch {
   void allow_effort(const Spec& spec, int searches = 1);
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
+  void set_default_waits(const DefaultWaits& waits) { waits_ = waits; }
   void set_offers_seats(bool offers) { offers_seats_ = offers; }
   // Each grant's ladder takes only this share of the spec's risk. Grants that have a hosted camera's stretch in common
   // need that, since the first may spend most of its risk there.
@@ -113,6 +116,8 @@ class GrantSearch {
   LadderOptimizer ladders_;
   Placer placer_;
   SegmentFitter segments_;
+  Haste haste_{plant()};
+  DefaultWaits waits_;
   Route route_;
   Hints hints_;
   bool offers_seats_ = true;

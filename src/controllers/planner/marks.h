@@ -34,6 +34,7 @@ struct SearchFilter {
   std::optional<std::uint32_t> away_from_zone;  // as Plant::zone_of; heeded where that costs little
   const Mending* mending = nullptr;             // for a graph
   const Grant* twin = nullptr;                  // the grant that a standby, a second copy or a fallback goes with
+  const Grant* waits_like = nullptr;            // an earlier grant of the same phase, whose waits are tried first
   bool takes_pacers = false;                    // a fallback takes over those of its twin that model/pacers.h allows
   bool ignores_carry = false;                   // as if agents could carry any amount of real frames
   bool takes_full_ports = false;  // a route may pass ports that have no room, so that a refusal can name one

@@ -35,10 +35,12 @@ std::optional<PartIndex> clash_of(Bookings& bookings, const GrantPtr& grant) {
 }
 
 // The search sees one period, so it can take a slot for its own that the chain holds for the instance before or after.
-// That shows when the grant is booked, and the next try keeps off that part.
+// That shows when the grant is booked, and the next try waits as the earlier grant does. Those after it keep off
+// that part.
 SearchResult find_in_own_phase(GrantSearch& search, const Spec& spec, SearchFilter filter) {
   std::vector<PartIndex> clashes;
-  for (int round = 0; round < kMostClashes; ++round) {
+  const std::vector<GrantPtr> own = own_grants(search.bookings(), spec, spec.release_us);
+  for (int round = 0; round <= kMostClashes; ++round) {
     SearchResult result = [&] {
       const OwnSlotsFreed freed(search.bookings(), spec, spec.release_us);
       const Marking marking(search.marks(), clashes, kClashing);
@@ -48,6 +50,7 @@ SearchResult find_in_own_phase(GrantSearch& search, const Spec& spec, SearchFilt
     if (!result.grant) break;
     const std::optional<PartIndex> clash = clash_of(search.bookings(), result.grant);
     if (!clash) return result;
+    if (std::exchange(filter.waits_like, own.front().get()) == nullptr) continue;
     if (std::ranges::count(clashes, *clash) > 0) break;
     clashes.push_back(*clash);
   }

@@ -91,6 +91,7 @@ class Planner::Impl {
 
   Plan plan(const Spec& spec, const PlanOptions& options) {
     search_.carry().forget_overloads();
+    search_.set_default_waits({*plant_, spec});
     if (!plant_->has_segments()) return plan_with_hosts(spec, options);
     std::vector<GrantPtr> earlier{options.replaces, options.mends};
     std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));

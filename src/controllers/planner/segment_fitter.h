@@ -20,6 +20,7 @@ class SegmentFitter {
 
   // They hold until the next call.
   void keep_paces(std::vector<CameraPace> paces) { paces_ = std::move(paces); }
+  [[nodiscard]] std::span<const CameraPace> paces() const { return paces_; }
   // Whether a segment that cannot afford its headroom is turned down. It holds until the next call.
   void set_needs_headroom(bool needs) { needs_headroom_ = needs; }
   [[nodiscard]] bool needs_headroom() const { return needs_headroom_; }
