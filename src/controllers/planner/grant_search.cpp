@@ -368,7 +368,8 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
     return false;
   }
   if (spec.attached && !filter.empty && filter.twin == nullptr) {
-    haste_.raise_rates(spec, grant, segments_.paces(), [&](const Grant& one) { return !ports().obstacle_to(one); });
+    haste_.raise_rates(spec, grant, segments_.paces(),
+                       [&](const Grant& one) { return !ports().obstacle_to(one, effort_); });
     if (!filter.is_branch) stagger(plant(), bookings_.occupancy(), spec, grant);
   }
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));
