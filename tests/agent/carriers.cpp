@@ -33,6 +33,7 @@ class Carriers::Machine final : public carrier::Host, public carrier::Network {
     const Micros now = all_.rig_.now();
     for (; !parcels.empty() && parcels.begin()->first <= now; parcels.erase(parcels.begin()))
       core.on_parcel(parcels.begin()->second.first, parcels.begin()->second.second, now, now - parcels.begin()->first);
+    std::size_t steps = 0;
     do {
       for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
         core.on_programs({.done = {answers_.begin()->second}}, now);
@@ -40,7 +41,7 @@ class Carriers::Machine final : public carrier::Host, public carrier::Network {
         core.on_programs({.overruns = {overruns_.begin()->second}}, now);
       for (; !stuck_.empty() && stuck_.begin()->first <= now; stuck_.erase(stuck_.begin()))
         core.on_programs({.unanswered = {{stuck_.begin()->second}}}, now);
-    } while (core.step(now));
+    } while (steps++ < all_.most_steps && core.step(now));
     core.on_programs({.taken = std::exchange(taken_, {})}, now);
     const carrier::Report report = std::exchange(core.report(), {.counters = core.report().counters});
     if (!report.outcomes.empty() || !report.observations.empty() || !report.delays.empty() ||

@@ -70,6 +70,7 @@ class Carriers {
   // How long each copy of a parcel takes.
   std::function<std::vector<Micros>(const Sent&)> delays = [](const Sent&) { return std::vector<Micros>{0}; };
   std::function<bool(NodeIndex)> is_stalled = [](NodeIndex) { return false; };
+  std::size_t most_steps = SIZE_MAX;  // of a carrier, in each of the rig's
   bool has_sink = true;
   bool sink_is_late = false;
   bool sink_dies = false;  // of each result, if it is not there

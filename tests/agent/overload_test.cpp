@@ -166,6 +166,33 @@ TEST(Shedding, AChainThatNeverLeavesItsAgentIsShedBeforeItsSourcesTurn) {
   EXPECT_EQ(std::ranges::count(works.carriers.calls, "low", &Carriers::Called::chain), 0);
 }
 
+// N2480: the thread has time for little more than half of its tasks, and not even for the news of the shed chains.
+TEST(Shedding, AThreadThatStaysBehindKeepsTheHigherPriorityOnTimeFromTheFirstFrame) {
+  constexpr GrantId kChains = 16;
+  Works works(true);
+  for (GrantId id = 1; id <= kChains; ++id) {
+    works.admit(attached({.id = id,
+                          .generation = id,
+                          .chain = id == 5 ? "high" : std::to_string(id),
+                          .release_us = static_cast<std::int32_t>(id - 1) * 500,
+                          .priority = id == 5 ? 7 : 2}));
+  }
+  works.rig.run(10 * kPeriod);
+  works.carriers.heard.clear();
+  works.carriers.most_steps = 1;
+  works.rig.run(3 * kSecond);
+  EXPECT_THAT(works.misses("high"), IsEmpty());
+  EXPECT_THAT(works.carriers.reported.sheddings, testing::SizeIs(testing::Gt(4)));
+  EXPECT_EQ(std::ranges::count(works.carriers.reported.sheddings, "high", &carrier::Shedding::chain), 0);
+
+  // A failed trial has made the pause 8 s. One at a time, they would then take 7 s more to come back.
+  works.carriers.most_steps = SIZE_MAX;
+  works.rig.run(11 * kSecond);
+  works.carriers.heard.clear();
+  works.rig.run(10 * kPeriod);
+  for (GrantId id = 1; id <= kChains; ++id) EXPECT_THAT(works.misses(id == 5 ? "high" : std::to_string(id)), IsEmpty());
+}
+
 TEST(Shedding, MissedBookingsShedNobodyUntilAFrameIsLost) {
   for (const bool loses_one : {false, true}) {
     carrier::Report report;

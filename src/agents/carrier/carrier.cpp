@@ -16,6 +16,8 @@
 namespace hollowmere::carrier {
 namespace {
 
+constexpr Micros kLongestChoresWait = kMillisecond;
+
 // A retired chain's grant that is sent again after a new put names the new chain's states. Its last frames carry the
 // old chain's, so it goes on with those. None for any other grant.
 std::optional<protocol::HoldingView> in_its_own_life(const Flow* known, const protocol::HoldingView& holding) {
@@ -41,7 +43,7 @@ class Carrier::Parts {
   void obey(const Order& order, Micros now);
   void on_parcel(std::string_view from, std::string_view bytes, Micros now, Micros waited_us);
   void on_gathered(const Gathered& gathered, Micros now);
-  void on_programs(attachment::Events events, Micros now);
+  void on_programs(attachment::Events& events, Micros now);
   void on_overflow(Micros now);
   bool step(Micros now);
   void flush() { sender_.flush(); }
@@ -77,24 +79,29 @@ class Carrier::Parts {
   void run(CloseTurn task) { sources_.run(task); }
   void run(ReturnStates task);
   void run(protocol::Vacated task) { report_.vacated = task.revision; }
-  void run(auto task) { dispatcher_.run(std::move(task)); }
-  void sweep();
+  template <class Kind>
+  void run(Kind&& task) {
+    dispatcher_.run(std::forward<Kind>(task));
+  }
+  // What needs no task. It waits until none is due, unless the thread stays behind.
+  void do_chores();
 
   Settings settings_;
   Host& host_;
   Network& network_;
   Report& report_;
   bool has_served_ = false;  // the grants that come before are those of the agent's first table
+  Micros chores_done_ = -kNever;
   Table table_{settings_.seed};
   const Moment& now_ = table_.now;
   Leeway leeway_{table_};
-  Agenda agenda_{now_};
+  Shedder shedder_{report_};
+  Agenda agenda_{table_, shedder_};
   DropNotes drop_notes_{report_, table_.fabric.timing()};
   Traffic traffic_{report_};
   Sender sender_{network_, traffic_};
   Injector injector_{table_, traffic_, settings_.seed, settings_.injects_jitter};
   Exits exits_{table_, sender_, injector_, report_.counters};
-  Shedder shedder_{report_};
   Overload overload_{table_, shedder_, exits_, drop_notes_, report_.counters};
   Witness witness_;
   Witnessing witnessing_{table_, witness_, exits_, injector_};
@@ -260,7 +267,7 @@ void Carrier::Parts::on_overflow(Micros now) {
   arrivals_.on_overflow();
 }
 
-void Carrier::Parts::on_programs(attachment::Events events, Micros now) {
+void Carrier::Parts::on_programs(attachment::Events& events, Micros now) {
   set_time(now);
   for (attachment::Done& done : events.done) calls_.on_done(std::move(done), now_);
   for (const attachment::Overrun& overrun : events.overruns) calls_.on_overrun(overrun, now_);
@@ -281,26 +288,32 @@ bool Carrier::Parts::step(Micros now) {
   set_time(now);
   stints_.report(report_);
   if (!agenda_.has_due()) {
+    agenda_.note_idle();
     calls_.start_waiting(now_);
     if (dispatcher_.serve_lanes()) {
       dispatcher_.take_answers();
       return true;
     }
     // Only now, since a result that was among the tasks beats the news that there is none.
-    outlets_.poll(now_);
-    witness_.answer(now_, report_.testimonies);
-    sweep();
+    do_chores();
     return false;
+  }
+  if (agenda_.busy_for_us() > micros(timers::kTick) && now >= chores_done_ + kLongestChoresWait) {
+    calls_.start_batches(now_);
+    calls_.start_waiting(now_);
+    do_chores();
   }
   const Micros late_us = now_.plant - agenda_.next_us();
   report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, late_us);
   shedder_.note_lateness(Shedder::timers, late_us, now);
-  Task task = agenda_.take_next();
-  if (!std::holds_alternative<SendMore>(task)) flush();
-  std::visit([this](auto& held) { run(std::move(held)); }, task);
+  const std::unique_ptr<Task> task = agenda_.take_next();
+  if (!std::holds_alternative<SendMore>(*task)) flush();
+  std::visit([this](auto& held) { run(std::move(held)); }, *task);
   if (!agenda_.has_due()) {
     flush();
     calls_.start_batches(now_);
+  } else if (dispatcher_.next_look() <= now_.plant) {
+    dispatcher_.serve_lanes();
   }
   dispatcher_.take_answers();
   return true;
@@ -320,7 +333,14 @@ void Carrier::Parts::run(ReturnStates task) {
     run(Arrive{{{task.frame, task.frame.release_us}, std::move(*states)}, task.at_us});
 }
 
-void Carrier::Parts::sweep() {
+void Carrier::Parts::do_chores() {
+  chores_done_ = now_.local;
+  // Those sinks would only hear of frames that are stuck here.
+  const std::optional<Shedder::Rank> starving = agenda_.starving(kLongestChoresWait);
+  outlets_.poll(now_, [&](ChainKey chain, std::int32_t priority) {
+    return starving && shedder_.rank_of(chain, priority) <= *starving;
+  });
+  witness_.answer(now_, report_.testimonies);
   dispatcher_.sweep();
   arrivals_.sweep();
   sources_.sweep();
@@ -338,7 +358,7 @@ void Carrier::on_parcel(std::string_view from, std::string_view bytes, Micros no
   parts_->on_parcel(from, bytes, now, waited_us);
 }
 void Carrier::on_gathered(const Gathered& gathered, Micros now) { parts_->on_gathered(gathered, now); }
-void Carrier::on_programs(attachment::Events events, Micros now) { parts_->on_programs(std::move(events), now); }
+void Carrier::on_programs(attachment::Events events, Micros now) { parts_->on_programs(events, now); }
 void Carrier::on_overflow(Micros now) { parts_->on_overflow(now); }
 bool Carrier::step(Micros now) { return parts_->step(now); }
 void Carrier::flush() { parts_->flush(); }

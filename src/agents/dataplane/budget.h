@@ -122,8 +122,11 @@ inline Micros last_chance_on(const Flow& flow, const protocol::Frame& frame, std
       static_cast<std::int32_t>(std::clamp<std::int64_t>(std::int64_t{last.first} + last.count, 0, INT32_MAX));
   // What another agent's hop needs is not known here, so all of its slots count.
   const auto has_chance = [&](std::int64_t ready) { return leg.node == nullptr || done_from(flow, leg, ready); };
-  const auto slots = std::views::iota(std::int32_t{0}, end);
-  const std::int64_t ready = std::ranges::partition_point(slots, has_chance) - slots.begin() - 1;
+  // It mostly lies a slot or two before the end, so the search widens from there.
+  std::int64_t width = 1;
+  while (width < end && !has_chance(end - width)) width *= 2;
+  const auto slots = std::views::iota(width < end ? end - width + 1 : 0, end - width / 2);
+  const std::int64_t ready = *slots.begin() + (std::ranges::partition_point(slots, has_chance) - slots.begin()) - 1;
   return FrameSlots(flow, frame, slot_us).in_plant_time(ready) * slot_us;
 }
 

@@ -69,6 +69,9 @@ class Forwarder {
     const Flow::Place& place = flow.places[frame_in(message).hop];
     if (is_stopped(place.node)) return;
     if (place.keeps) keep(flow, message, at_us, now);
+    // Mostly it has one way to go, and needs no copy.
+    if (place.next.size() == 1 && !place.is_sink() && flow.legs[place.next[0]].inputs <= 1)
+      return enter(flow, place.next[0], std::move(message), at_us, now);
     for (const std::uint32_t hop : place.next) offer(flow, hop, {message, at_us}, now);
     if (place.is_sink()) driver_.deliver(flow, std::move(message), now);
   }
@@ -185,7 +188,7 @@ class Forwarder {
       enter(flow, hop, std::move(joined->message), joined->at_us, now);
   }
 
-  void enter(Flow& flow, std::uint32_t hop, Message message, Micros at_us, const Moment& now) {
+  void enter(Flow& flow, std::uint32_t hop, Message&& message, Micros at_us, const Moment& now) {
     protocol::Frame& frame = frame_in(message);
     const std::uint32_t place = std::exchange(frame.hop, hop);
     if (frame.fate == protocol::Fate::on_time) {

@@ -3,10 +3,16 @@
 // All that a carrier is to do at a set time.
 
 #include <algorithm>
+#include <deque>
 #include <map>
+#include <memory>
+#include <optional>
 #include <utility>
 #include <variant>
+#include <vector>
 
+#include "dispatch/shedder.h"
+#include "dispatch/table.h"
 #include "frames/message.h"
 #include "frames/slot_times.h"
 #include "protocol/management.h"
@@ -89,30 +95,58 @@ struct GiveUp {
 
 using Task = std::variant<CallSource, CloseTurn, ReturnStates, Arrive, Depart, SendMore, GiveUp, protocol::Vacated>;
 
-// Times are the plant's. Tasks of one time are done in the order in which they were added.
+// Times are the plant's. Tasks are done in the order of their times, and those of one time in the order in which they
+// were added. But a thread that is far behind takes the due tasks of the highest rank first (Shedder::rank_of). So the
+// higher priorities stay on time, whatever else it has been given (journal/small-frames.md).
 class Agenda {
  public:
-  explicit Agenda(const Moment& now) : now_(now) {}
+  Agenda(const Table& table, const Shedder& shedder) : table_(table), shedder_(shedder), now_(table.now) {}
 
-  void add(Micros at_us, Task task) { tasks_.emplace(std::max(at_us, now_.plant), std::move(task)); }
-  [[nodiscard]] Micros next_us() const { return tasks_.empty() ? kNever : tasks_.begin()->first; }
+  template <class Kind>
+  void add(Micros at_us, Kind&& task) {
+    heap_.push_back({std::max(at_us, now_.plant), ++added_, std::make_unique<Task>(std::forward<Kind>(task))});
+    std::ranges::push_heap(heap_, kIsLater);
+  }
+  // Of the earliest.
+  [[nodiscard]] Micros next_us() const { return std::min(overdue_us_, heap_.empty() ? kNever : heap_.front().at_us); }
   [[nodiscard]] bool has_due() const { return next_us() <= now_.plant; }
-  Task take_next() { return std::move(tasks_.extract(tasks_.begin()).mapped()); }
+  // One must be due.
+  std::unique_ptr<Task> take_next();
+
+  // Call it when none is due.
+  void note_idle() { busy_since_ = kNever; }
+  // Since the first task after that was taken.
+  [[nodiscard]] Micros busy_for_us() const { return now_.local - std::min(busy_since_, now_.local); }
+
+  // The highest rank of which a task has been overdue for so long, if any.
+  [[nodiscard]] std::optional<Shedder::Rank> starving(Micros for_us) const;
 
   // Of the messages that wait for the grant's slots, or are in the middle of them.
-  void cancel_departures(GrantId grant) {
-    std::erase_if(tasks_, [grant](const auto& entry) {
-      const auto* depart = std::get_if<Depart>(&entry.second);
-      const auto* more = std::get_if<SendMore>(&entry.second);
-      return (depart != nullptr && depart->held.frame.grant == grant) ||
-             (more != nullptr && more->held.frame.grant == grant);
-    });
-  }
-  void clear() { tasks_.clear(); }
+  void cancel_departures(GrantId grant);
+  void clear();
 
  private:
+  // A task is large, and has left the caches by its time. So it is not touched to keep the order.
+  struct Entry {
+    Micros at_us = 0;
+    std::uint64_t number = 0;
+    std::unique_ptr<Task> task;
+  };
+  static constexpr auto kIsLater = [](const Entry& one, const Entry& other) {
+    return one.at_us != other.at_us ? one.at_us > other.at_us : one.number > other.number;
+  };
+
+  Entry take_earliest();
+  void review_overdue();
+
+  const Table& table_;
+  const Shedder& shedder_;
   const Moment& now_;
-  std::multimap<Micros, Task> tasks_;
+  std::vector<Entry> heap_;
+  std::uint64_t added_ = 0;
+  Micros busy_since_ = kNever;                                          // local
+  std::map<Shedder::Rank, std::deque<Entry>, std::greater<>> overdue_;  // none is empty
+  Micros overdue_us_ = kNever;                                          // the earliest of those
 };
 
 }  // namespace hollowmere::carrier

@@ -10,6 +10,10 @@ using dataplane::Passage;
 using dataplane::Port;
 using protocol::Frame;
 
+// Tasks that are due may bring batch mates, so the lanes wait for them. But a thread that is behind has such tasks all
+// the time, and the frames that it has begun would be lost to those that it has not.
+constexpr Micros kLongestLaneWait = 200;
+
 // A camera that hears late goes on past its instant. The slots that it shares are then the next camera's.
 bool is_of_former_camera(const Flow& flow, Micros release_us) {
   const protocol::HoldingView& own = flow.holding;
@@ -50,6 +54,7 @@ Dispatcher::Dispatcher(const Parts& parts)
                  report_.counters.messages_switched) {}
 
 void Dispatcher::take_answers() {
+  if (!calls_.has_answered()) return;
   for (auto& [message, by_source] : calls_.take_answered()) {
     Frame& frame = message.label.frame;
     if (!by_source) ++frame.hop;
@@ -69,7 +74,7 @@ void Dispatcher::take_answers() {
   }
 }
 
-void Dispatcher::cross(const Flow& flow, Message message, Micros at_us) {
+void Dispatcher::cross(const Flow& flow, Message&& message, Micros at_us) {
   const Frame& frame = message.label.frame;
   if (message.is_alive()) {
     const Link& link = flow.places[frame.hop].entry->link;
@@ -86,7 +91,7 @@ void Dispatcher::cross(const Flow& flow, Message message, Micros at_us) {
   agenda_.add(at_us, Arrive{std::move(message), at_us});
 }
 
-void Dispatcher::run(Arrive task) {
+void Dispatcher::run(Arrive&& task) {
   const Label label = task.message.label;
   Flow* flow = table_.flow_at_place(label.frame);
   if (flow == nullptr) return;
@@ -120,7 +125,7 @@ void Dispatcher::deliver(Flow& flow, Message message, const Moment& now) {
   outlets_.arrive(flow, std::move(message), now);
 }
 
-Depart Dispatcher::task_for(const Flow& flow, Message message, const Flow::Held& held) {
+Depart Dispatcher::task_for(const Flow& flow, Message&& message, const Flow::Held& held) {
   const Frame& frame = held.frame;
   Depart task{.message = std::move(message), .held = held};
   task.pieces = pieces_of(flow, held, task.message.payload.size(), table_.slot_us());
@@ -163,7 +168,7 @@ void Dispatcher::hold_late(Flow& flow, Message message) {
   agenda_.add(at_us, std::move(*task));
 }
 
-void Dispatcher::schedule(const Flow& flow, Depart task) {
+void Dispatcher::schedule(const Flow& flow, Depart&& task) {
   const Frame frame = task.held.frame;
   const bool is_link = flow.legs[frame.hop].is_link;
   task.start = Depart::booked;
@@ -181,7 +186,7 @@ void Dispatcher::schedule(const Flow& flow, Depart task) {
 }
 
 bool Dispatcher::serve_lanes() {
-  if (agenda_.has_due()) return false;
+  if (agenda_.has_due() && agenda_.busy_for_us() < kLongestLaneWait) return false;
   bool has_started = false;
   for (std::vector<Depart> batch; !(batch = lanes_.take_batch(forwarder_.joins())).empty(); has_started = true) {
     for (Depart& task : batch) {
@@ -192,7 +197,7 @@ bool Dispatcher::serve_lanes() {
   return has_started;
 }
 
-void Dispatcher::run(Depart task) {
+void Dispatcher::run(Depart&& task) {
   const Frame frame = task.held.frame;
   Flow* flow = table_.flow_at_hop(frame);
   // Its grant has got leeway while it waited. Its batch mates now start from the lanes' queue, so it joins them there.
@@ -209,21 +214,22 @@ void Dispatcher::run(Depart task) {
   task.start == Depart::undecided ? schedule(*flow, std::move(task)) : depart(*flow, std::move(task));
 }
 
-void Dispatcher::depart(Flow& flow, Depart task) {
+void Dispatcher::depart(Flow& flow, Depart&& task) {
   const Flow::Leg& leg = flow.legs[task.held.frame.hop];
   // Grants that share a join get one turn, with the inputs of the first. So each stands back once for each that it
   // lacks.
   if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
   if (task.start == Depart::given_up) {
-    if (task.message.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
+    if (task.message.lapse->fate == Fate::host_lag)
+      shedder_.note_loss(Shedder::timers, now_.local, flow.holding.spec->priority);
     forwarder_.joins().take(task.held.frame);
     task.message.drop(Fate::host_lag);
     return pass_news(flow, std::move(task.message));
   }
   const bool host_is_late = task.start != Depart::withheld && now_.plant > task.of_use_us;
-  if (task.start <= Depart::early && now_.plant > task.until_us) note_own_lateness(task.message, task.until_us);
-  if (host_is_late) shedder_.note_loss(Shedder::timers, now_.local);
+  if (task.start <= Depart::early && now_.plant > task.until_us) note_own_lateness(flow, task.message, task.until_us);
+  if (host_is_late) shedder_.note_loss(Shedder::timers, now_.local, flow.holding.spec->priority);
   if (drop_if_unwanted(flow, task.message)) return pass_news(flow, std::move(task.message));
   const Passage passage = take_slots(flow, task, host_is_late);
   if (passage == Passage::repeated) return;
@@ -243,8 +249,8 @@ Passage Dispatcher::take_slots(Flow& flow, Depart& task, bool host_is_late) {
 }
 
 // This thread has come too late to keep the message's booking on the hop that it names.
-void Dispatcher::note_own_lateness(Message& message, Micros due_us) {
-  shedder_.note_lapse(Shedder::timers, now_.local);
+void Dispatcher::note_own_lateness(const Flow& flow, Message& message, Micros due_us) {
+  shedder_.note_lapse(Shedder::timers, now_.local, flow.holding.spec->priority);
   message.note_lapse(message.label.frame.hop + 1, Fate::host_lag, due_us, now_.plant);
 }
 
@@ -263,7 +269,7 @@ bool Dispatcher::drop_if_unwanted(const Flow& flow, Message& message) {
   return true;
 }
 
-void Dispatcher::start_in_stage(const Flow& flow, Depart task) {
+void Dispatcher::start_in_stage(const Flow& flow, Depart&& task) {
   const Frame& frame = task.held.frame;
   const Flow::Leg& leg = flow.legs[frame.hop];
   // A leap slot within a batch must not part a frame from those that it was booked with.
@@ -278,7 +284,7 @@ void Dispatcher::start_in_stage(const Flow& flow, Depart task) {
   calls_.call_stage(flow, std::move(task.message), forwarder_.joins().take(frame), window, now_);
 }
 
-void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
+void Dispatcher::start_on_link(Flow& flow, Depart&& task, bool has_own_slots) {
   const Port& port = *flow.legs[task.held.frame.hop].port;
   if (port.twin != nullptr) {
     note_sent(flow, task.held.frame);
@@ -296,15 +302,15 @@ void Dispatcher::start_on_link(Flow& flow, Depart task, bool has_own_slots) {
   send(flow, std::move(more));
 }
 
-void Dispatcher::run(SendMore task) {
+void Dispatcher::run(SendMore&& task) {
   if (Flow* flow = table_.flow_at_hop(task.held.frame)) send(*flow, std::move(task));
 }
 
-void Dispatcher::send(Flow& flow, SendMore task) {
+void Dispatcher::send(Flow& flow, SendMore&& task) {
   const Frame frame = task.held.frame;
   bool has_time = now_.plant <= task.send.until_us;
   if (now_.plant > task.lapses_us) {
-    note_own_lateness(task.news, std::exchange(task.lapses_us, kNever));
+    note_own_lateness(flow, task.news, std::exchange(task.lapses_us, kNever));
     task.send.lapse = task.news.lapse;
     has_time = has_time && (task.send.pacing || links_.place_rest(flow, task));
     if (const Micros at_us = task.send.pieces.front().at_us; has_time && at_us > now_.plant)
@@ -314,7 +320,8 @@ void Dispatcher::send(Flow& flow, SendMore task) {
   if (kind == Sender::Progress::waits) return agenda_.add(next_us, std::move(task));
   note_sent(flow, frame);
   if (kind == Sender::Progress::sent) return;
-  if (!task.news.lapse || task.news.lapse->fate == Fate::host_lag) shedder_.note_loss(Shedder::timers, now_.local);
+  if (!task.news.lapse || task.news.lapse->fate == Fate::host_lag)
+    shedder_.note_loss(Shedder::timers, now_.local, flow.holding.spec->priority);
   task.news.drop(Fate::host_lag);
   pass_news(flow, std::move(task.news));
 }

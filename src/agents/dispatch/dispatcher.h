@@ -42,15 +42,15 @@ class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
 
   explicit Dispatcher(const Parts& parts);
 
-  void run(Arrive task);
-  void run(Depart task);
-  void run(SendMore task);
+  void run(Arrive&& task);
+  void run(Depart&& task);
+  void run(SendMore&& task);
   void run(GiveUp task);
   // The message is whole at the far end of a link. If it came after its deadline, it has no payload.
-  void cross(const Flow& flow, Message message, Micros at_us);
+  void cross(const Flow& flow, Message&& message, Micros at_us);
   // Sends on what sources and stages have answered.
   void take_answers();
-  // Gives waiting frames to the lanes that are free, unless a task is due. Returns whether there were any.
+  // Gives waiting frames to the lanes that are free, after the tasks that are due. Returns whether there were any.
   bool serve_lanes();
   // As LaneStarts' calls of the same names.
   void look_again() { lanes_.look_again(); }
@@ -71,17 +71,17 @@ class Dispatcher final : private dataplane::Forwarder<Message>::Driver {
   bool takes_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) override;
   void hold_late(Flow& flow, Message message) override;
 
-  Depart task_for(const Flow& flow, Message message, const Flow::Held& held);
-  void schedule(const Flow& flow, Depart task);
-  void depart(Flow& flow, Depart task);
+  Depart task_for(const Flow& flow, Message&& message, const Flow::Held& held);
+  void schedule(const Flow& flow, Depart&& task);
+  void depart(Flow& flow, Depart&& task);
   dataplane::Passage take_slots(Flow& flow, Depart& task, bool host_is_late);
   void give_back(const Flow& flow, const protocol::Frame& frame);
   void note_sent(const Flow& flow, const protocol::Frame& frame);
-  void note_own_lateness(Message& message, Micros due_us);
+  void note_own_lateness(const Flow& flow, Message& message, Micros due_us);
   bool drop_if_unwanted(const Flow& flow, Message& message);
-  void start_in_stage(const Flow& flow, Depart task);
-  void start_on_link(Flow& flow, Depart task, bool has_own_slots);
-  void send(Flow& flow, SendMore task);
+  void start_in_stage(const Flow& flow, Depart&& task);
+  void start_on_link(Flow& flow, Depart&& task, bool has_own_slots);
+  void send(Flow& flow, SendMore&& task);
 
   Table& table_;
   const Moment& now_;

@@ -26,6 +26,10 @@ class Overload {
   bool is_unwanted(const Flow& flow, const Message& message);
   // If this agent has no time for the frame of a source that it calls, the news that goes in its place.
   std::optional<Message> shed_at_source(const Flow& flow, const protocol::Frame& frame);
+  // An agent that sheds has come to that cycle after its deadline. The sink has given it up by itself.
+  [[nodiscard]] bool is_not_worth_news(const Flow& flow, Micros release_us) const {
+    return shedder_.sheds_any() && table_.now.plant > release_us + flow.deadline_us;
+  }
   [[nodiscard]] bool is_refused(const protocol::Frame& frame) const {
     return refused_.contains({frame.grant, frame.hop});
   }

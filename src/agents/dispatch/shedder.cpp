@@ -16,7 +16,7 @@ constexpr Micros kOneLoss = 15 * kMillisecond;
 constexpr Micros kRelatedLosses = 1'100 * kMillisecond;
 constexpr int kLossesToShed = 3;
 constexpr std::int64_t kStepsToShedAll = 8;
-// One chain is taken back at a time, and is on trial until the next one's turn.
+// Chains that are taken back are on trial until the next ones' turn.
 constexpr Micros kTrial = 500 * kMillisecond;
 // Each failed trial costs other chains a frame or two, so the next one waits longer.
 constexpr Micros kShortestPause = 2 * kSecond;
@@ -34,8 +34,10 @@ std::int64_t load_of(const auto& chains) {
 bool Shedder::sheds(const Flow& flow, std::size_t place, Micros now) {
   if (now - std::max(reviewed_, last_loss_) >= kTrial) {
     reviewed_ = now;
-    absl::erase_if(chains_, [now](const auto& entry) { return entry.second.known_until < now; });
-    try_one_more(now);
+    const Micros served_until = now - lines_[timers].late_us;
+    absl::erase_if(chains_, [&](const auto& entry) { return entry.second.known_until < served_until; });
+    shed_count_ = std::ranges::count_if(chains_, [](const auto& entry) { return entry.second.is_shed; });
+    try_some_more(now);
   }
   Carried& chain = chains_[flow.grant().chain];
   if (flow.holding.generation > chain.generation) {
@@ -48,6 +50,11 @@ bool Shedder::sheds(const Flow& flow, std::size_t place, Micros now) {
   chain.period_us = flow.period_us;
   chain.known_until = now + 2 * Micros{flow.period_us} + kSecond;
   return chain.is_shed;
+}
+
+Shedder::Rank Shedder::rank_of(ChainKey chain, std::int32_t priority) const {
+  const auto found = sheds_any() ? chains_.find(chain) : chains_.end();
+  return priority + (found != chains_.end() && found->second.is_shed ? 2 * Rank{INT32_MIN} : 0);
 }
 
 void Shedder::Lateness::note(Micros new_late_us, Micros now, Micros busy_since) {
@@ -75,26 +82,26 @@ void Shedder::note_lateness(const Reading& reading) {
   inlets_[reading.inlet].note(std::max<Micros>(reading.read - reading.came, 0), reading.read, reading.busy_since);
 }
 
-void Shedder::note_lapse(Line line, Micros now) {
-  if (now < wary_until_ && lines_[line].late_us > kLongestRound) count_loss(lines_[line], now);
+void Shedder::note_lapse(Line line, Micros now, std::int32_t priority) {
+  if (now < wary_until_ && lines_[line].late_us > kLongestRound) count_loss(lines_[line], now, priority);
 }
 
-void Shedder::note_loss(Line line, Micros now) {
+void Shedder::note_loss(Line line, Micros now, std::int32_t priority) {
   // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
   if (line == timers && lines_[line].late_us <= kLongestRound) return;
   if (lines_[line].is_overload()) wary_until_ = now + kRelatedLosses;
-  count_loss(lines_[line], now);
+  count_loss(lines_[line], now, priority);
 }
 
 void Shedder::note_loss(const Reading& reading) {
   // A loss with so little lateness is the doing of the carrier's own thread.
-  if (inlets_[reading.inlet].late_us > kLongestRound) count_loss(inlets_[reading.inlet], reading.read);
+  if (inlets_[reading.inlet].late_us > kLongestRound) count_loss(inlets_[reading.inlet], reading.read, INT32_MAX);
 }
 
-void Shedder::count_loss(const Lateness& line, Micros now) {
+void Shedder::count_loss(const Lateness& line, Micros now, std::int32_t priority) {
   if (!line.is_overload() || now - last_loss_ < kOneLoss || now < settled_) return;
   losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
-  shed_some(now);
+  shed_some(now, priority);
 }
 
 // Among equals the largest goes first, so that the fewest suffer, and then the newest.
@@ -110,36 +117,60 @@ std::vector<Shedder::Carried*> Shedder::ranked(bool is_shed) {
   return chains;
 }
 
-void Shedder::shed_some(Micros now) {
+void Shedder::shed_some(Micros now, std::int32_t up_to_priority) {
   const std::vector<Carried*> carried = ranked(false);
-  const auto on_trial =
-      std::ranges::find_if(carried, [now](const Carried* one) { return now - one->changed < kTrial; });
+  const auto is_on_trial = [&](const Carried* one) {
+    return now - one->changed < kTrial && one->priority <= up_to_priority;
+  };
+  const auto on_trial = std::ranges::find_if(carried, is_on_trial);
   // Nobody would gain by shedding the last one.
   if (carried.size() < 2 || (on_trial == carried.end() && losses_ < kLossesToShed)) return;
   too_much_ = load_of(carried);
   losses_ = 1;
-  if (on_trial != carried.end()) return set_shed(**on_trial, true, now);
+  to_try_ = 1;
+  if (on_trial != carried.end()) {
+    for (Carried* one : carried) {
+      if (is_on_trial(one)) set_shed(*one, true, now);
+    }
+    return;
+  }
   std::int64_t excess = too_much_ / kStepsToShedAll;
   for (std::size_t index = 0; index + 1 < carried.size() && excess > 0; ++index) {
+    if (carried[index]->priority > up_to_priority) break;
     excess -= carried[index]->load;
     set_shed(*carried[index], true, now);
   }
 }
 
+// Each trial that goes well doubles the next, up to an eighth of all chains' load.
+void Shedder::try_some_more(Micros now) {
+  if (!sheds_any()) return;
+  std::size_t tried = 0;
+  for (std::int64_t left = (load_of(ranked(false)) + load_of(ranked(true))) / kStepsToShedAll;
+       tried < to_try_ && left >= 0; ++tried) {
+    const std::int64_t load = try_one_more(now);
+    if (load == 0) break;
+    left -= load;
+  }
+  to_try_ = std::max<std::size_t>(1, 2 * tried);
+}
+
 // A chain need not wait out its pause if others have left since. It goes before a higher one only if it is much
 // smaller.
-void Shedder::try_one_more(Micros now) {
+std::int64_t Shedder::try_one_more(Micros now) {
   std::vector<Carried*> shed = ranked(true);
-  if (shed.empty()) return;
   const std::int64_t room = too_much_ - load_of(ranked(false)) - load_of(shed);
   std::int64_t least_load = INT64_MAX;
   std::ranges::reverse(shed);
   for (Carried* next : shed) {
     Carried& chain = *next;
-    if (chain.load <= least_load / 2 && (room > 0 || now - chain.changed >= chain.pause_us))
-      return set_shed(chain, false, now);
+    if (chain.load <= least_load / 2 && (room > 0 || now - chain.changed >= chain.pause_us)) {
+      set_shed(chain, false, now);
+      return chain.load;
+    }
     least_load = std::min(least_load, chain.load);
   }
+  return 0;
 }
 
 void Shedder::set_shed(Carried& chain, bool is_shed, Micros now) {
@@ -151,6 +182,7 @@ void Shedder::set_shed(Carried& chain, bool is_shed, Micros now) {
   } else {
     wary_until_ = std::max(wary_until_, now + kTrial);
   }
+  is_shed ? ++shed_count_ : --shed_count_;
   chain.is_shed = is_shed;
   chain.changed = now;
   report_.sheddings.push_back({chain.id, is_shed});

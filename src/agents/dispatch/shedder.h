@@ -24,13 +24,18 @@ class Shedder {
 
   // Ask before a source's turn, and for each message that is about to pass between this agent and another.
   bool sheds(const Flow& flow, std::size_t place, Micros now);
+  [[nodiscard]] bool sheds_any() const { return shed_count_ > 0; }
+  // Whose work goes first when the thread is far behind. A shed chain's sink still hears of each cycle, which takes
+  // half as long as a frame. So it comes after all that are carried.
+  using Rank = std::int64_t;
+  [[nodiscard]] Rank rank_of(ChainKey chain, std::int32_t priority) const;
   // The next one of that line is being served, so long after its time.
   void note_lateness(Line line, Micros late_us, Micros now);
-  // That lateness has cost a frame, or a part of one.
-  void note_loss(Line line, Micros now);
+  // That lateness has cost a frame, or a part of one. If its priority is known, no higher one is shed for it.
+  void note_loss(Line line, Micros now, std::int32_t priority = INT32_MAX);
   // It has cost a frame its booking, but the frame may still be in time. That is no reason to begin shedding. But once
   // frames have been lost, or while a shed chain is tried again, it is acted on before it costs any more.
-  void note_lapse(Line line, Micros now);
+  void note_lapse(Line line, Micros now, std::int32_t priority = INT32_MAX);
   // The first two again, for the queues that other threads serve.
   void note_lateness(const Reading& reading);
   void note_loss(const Reading& reading);
@@ -62,11 +67,13 @@ class Shedder {
     Micros pause_us = 0;       // for which it was last shed
   };
 
-  void count_loss(const Lateness& line, Micros now);
+  void count_loss(const Lateness& line, Micros now, std::int32_t priority);
   // The first to be shed comes first.
   [[nodiscard]] std::vector<Carried*> ranked(bool is_shed);
-  void shed_some(Micros now);
-  void try_one_more(Micros now);
+  void shed_some(Micros now, std::int32_t up_to_priority);
+  // Returns its load, or 0 if none may be tried.
+  std::int64_t try_one_more(Micros now);
+  void try_some_more(Micros now);
   void set_shed(Carried& chain, bool is_shed, Micros now);
 
   Report& report_;
@@ -78,6 +85,8 @@ class Shedder {
   Micros settled_ = -kNever;  // when the last shedding has taken effect
   Micros reviewed_ = -kNever;
   Micros wary_until_ = -kNever;
+  std::size_t shed_count_ = 0;
+  std::size_t to_try_ = 1;     // chains in the next trial
   std::int64_t too_much_ = 0;  // the load that it had when it last shed some
 };
 

@@ -76,7 +76,9 @@ void Sources::run(CallSource task) {
     if (!is_due || table_.flow_at_place(frame) == nullptr || is_state_return(*flow, place)) continue;
     if (!stints_.serve(flow->holding.spec->id, {flow->path[place], true}, {Cycles(*flow), task.release_us})) continue;
     if (flow->holding.spec->trigger) return open_turn(*flow, frame);
-    if (std::optional<Message> news = overload_.shed_at_source(*flow, frame)) {
+    std::optional<Message> news = overload_.shed_at_source(*flow, frame);
+    if (overload_.is_not_worth_news(*flow, task.release_us)) continue;
+    if (news) {
       agenda_.add(task.release_us, Arrive{std::move(*news), task.release_us});
       continue;
     }

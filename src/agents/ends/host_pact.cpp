@@ -86,7 +86,7 @@ void HostPact::set_hosts(std::map<NodeIndex, Hosts> hosts, const Moment& now) {
   for (auto& [pair, line] : lines_) tell_all(pair, line);
 }
 
-bool HostPact::is_shared(const Key& key, const Pair& pair) const {
+bool HostPact::is_shared(const KeyView& key, const Pair& pair) const {
   const auto hosts = hosts_.find(key.second.device);
   return hosts != hosts_.end() && has(hosts->second.own, pair.first) && has(hosts->second.far, pair.second);
 }
@@ -94,6 +94,13 @@ bool HostPact::is_shared(const Key& key, const Pair& pair) const {
 bool HostPact::is_own(const Stint& stint) const {
   const auto hosts = hosts_.find(stint.end.device);
   return hosts != hosts_.end() && has(hosts->second.own, stint.host);
+}
+
+bool HostPact::is_undisputed(const KeyView& key) const {
+  const auto found = ends_.find(key);
+  return found == ends_.end() ||
+         (found->second.ousted.empty() &&
+          std::ranges::all_of(found->second.stints, [this](const Stint& stint) { return is_own(stint); }));
 }
 
 std::span<const Stint> HostPact::stints_of(const Key& key) const {
@@ -353,7 +360,7 @@ bool HostPact::is_behind_backlog(const Key& key, const Moment& now) const {
 }
 
 // The counterpart of is_behind_backlog. Only a host that is to follow this one waits, and only for what it has read.
-Micros HostPact::awaited_until(const Key& key, const Moment& now) const {
+Micros HostPact::awaited_until(const KeyView& key, const Moment& now) const {
   const auto found = ends_.find(key);
   if (found == ends_.end() || found->second.backlog_until_us == 0) return -kNever;
   const End& end = found->second;
@@ -436,7 +443,7 @@ void HostPact::on_clock_step(const Moment& now) {
   }
 }
 
-Micros HostPact::sure_until(const Key& key) const {
+Micros HostPact::sure_until(const KeyView& key) const {
   const auto found = ends_.find(key);
   if (found == ends_.end()) return kNever;
   return answered_until(key.second.device, std::min(informed_local_, found->second.last_informed_local));
@@ -454,14 +461,14 @@ Micros HostPact::answered_until(NodeIndex device, Micros informed_local) const {
   return until_local;
 }
 
-bool HostPact::is_contested(const Key& key, Micros name_us, Micros now_local) const {
+bool HostPact::is_contested(const KeyView& key, Micros name_us, Micros now_local) const {
   const auto found = ends_.find(key);
   return found != ends_.end() && std::ranges::any_of(found->second.ousted, [&](const Ousted& one) {
            return one.from_us <= name_us && now_local < one.stops_local;
          });
 }
 
-bool HostPact::serve(const Key& key, const Instance& instance, const Moment& now) {
+bool HostPact::serve(const KeyView& key, const Instance& instance, const Moment& now) {
   const auto found = ends_.find(key);
   if (found == ends_.end()) return true;
   End& end = found->second;

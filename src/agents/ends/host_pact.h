@@ -41,6 +41,7 @@ namespace hollowmere::carrier {
 class HostPact {
  public:
   using Key = std::pair<std::string, HostedEnd>;  // a chain, and one of its ends
+  using KeyView = std::pair<std::string_view, HostedEnd>;
   using Moment = dataplane::Moment;
 
   static constexpr Micros kWordEvery = 50 * kMillisecond;
@@ -91,6 +92,8 @@ class HostPact {
   [[nodiscard]] bool empty() const { return ends_.empty(); }
   [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
   [[nodiscard]] bool is_own(const Stint& stint) const;
+  // No other host has a stint of it, or has been ousted.
+  [[nodiscard]] bool is_undisputed(const KeyView& key) const;
   // Another host has told of a later ledger than this agent's controller has.
   [[nodiscard]] bool is_ahead_of_controller(const Key& key) const;
   // Whether put_off could still give this agent that instance.
@@ -99,18 +102,20 @@ class HostPact {
   [[nodiscard]] bool would_have_heard(NodeIndex device, Micros now_local) const {
     return now_local < answered_until(device, informed_local_);
   }
-  [[nodiscard]] bool would_have_heard(const Key& key, Micros now_local) const { return now_local < sure_until(key); }
+  [[nodiscard]] bool would_have_heard(const KeyView& key, Micros now_local) const {
+    return now_local < sure_until(key);
+  }
   // When the first rule silences this agent, unless it gets another answer. This and the next are local times.
-  [[nodiscard]] Micros sure_until(const Key& key) const;
+  [[nodiscard]] Micros sure_until(const KeyView& key) const;
   // Until when the other hosts are sure to wait for this agent's backlog.
-  [[nodiscard]] Micros awaited_until(const Key& key, const Moment& now) const;
+  [[nodiscard]] Micros awaited_until(const KeyView& key, const Moment& now) const;
   // The second rule: the instance has to wait.
-  [[nodiscard]] bool is_contested(const Key& key, Micros name_us, Micros now_local) const;
+  [[nodiscard]] bool is_contested(const KeyView& key, Micros name_us, Micros now_local) const;
   // Another host's program may still act on earlier results, so later ones have to wait.
   [[nodiscard]] bool is_behind_backlog(const Key& key, const Moment& now) const;
   // Whether both rules let this agent serve an instance of its own stint now, and no other host can have served it or
   // a later one. It then counts as served.
-  bool serve(const Key& key, const Instance& instance, const Moment& now);
+  bool serve(const KeyView& key, const Instance& instance, const Moment& now);
 
  private:
   // A host from which instances have been taken, and which may have gone on with them.
@@ -164,7 +169,7 @@ class HostPact {
   };
   using Pair = std::pair<NodeIndex, NodeIndex>;  // the own node and the far one
 
-  [[nodiscard]] bool is_shared(const Key& key, const Pair& pair) const;
+  [[nodiscard]] bool is_shared(const KeyView& key, const Pair& pair) const;
   [[nodiscard]] Micros answered_until(NodeIndex device, Micros informed_local) const;
   // From `warned_local` on, the ledger without these stints has only been one that awaits the repair.
   bool adopt(const Key& key, protocol::StintsVersion version, std::vector<Stint> stints, const Moment& now,

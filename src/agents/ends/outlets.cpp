@@ -162,6 +162,7 @@ void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
+    std::tie(outlet.chain, outlet.priority) = std::pair(flow.grant().chain, flow.holding.spec->priority);
     if (flow.holding.spec->trigger) outlet.triggered.insert(flow.holding.generation);
     Micros known_us = changed_us;
     // The states may be those of another of the chain's specs, which a result on this grant ends.
@@ -266,7 +267,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   const Micros since_us =
       flow.holding.spec->trigger && label.exposure_us ? label.taken_us + *label.exposure_us : label.frame.release_us;
   if (message.is_alive() && now.plant > since_us + deadline_us) message.drop(Fate::jitter);
-  const auto found = outlets_.find({flow.holding.spec->id, flow.path[place]});
+  const auto found = outlets_.find(std::pair<std::string_view, NodeIndex>(flow.holding.spec->id, flow.path[place]));
   if (found != outlets_.end() && !claim(found->second, flow, frame, message.is_alive())) return;
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
   if (message.is_alive() && (found == outlets_.end() ||
@@ -341,7 +342,7 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
 }
 
 // Returns the receipt of the word that stands for it.
-Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word word, const Moment& now) {
+Outlets::ReceiptPtr Outlets::take(Outlet& outlet, Word&& word, const Moment& now) {
   if (!is_news(outlet, word, now)) {
     const auto later = outlet.receipts.lower_bound(word.frame.end_us);
     if (later != outlet.receipts.begin()) return std::prev(later)->second;
@@ -574,8 +575,8 @@ void Outlets::erase(Outlet& outlet, const Moment& now) {
 
 void Outlets::wake(Outlet& outlet, Micros at_us) {
   if (at_us == outlet.timer_us) return;
-  timers_.erase({std::exchange(outlet.timer_us, at_us), *outlet.key});
-  if (at_us != kNever) timers_.emplace(at_us, *outlet.key);
+  timers_.erase({std::exchange(outlet.timer_us, at_us), &outlet});
+  if (at_us != kNever) timers_.insert({at_us, &outlet});
 }
 
 // Makes the live word's states the kept ones, or else drops it. After its deadline the next turn has the older ones.
@@ -663,16 +664,28 @@ Micros Outlets::tell_of_path(Outlet& outlet, const Moment& now) {
 }
 
 void Outlets::note_time(const Moment& now) {
-  for (const auto& [at_us, key] : timers_) {
+  // Under overload many timers may stay overdue.
+  if (std::abs(now.plant - noted_us_) < kMillisecond) return;
+  noted_us_ = now.plant;
+  for (const auto& [at_us, outlet] : timers_) {
     if (at_us >= now.plant - micros(timers::kDownAfter)) break;
+    const Key& key = *outlet->key;
     const dataplane::SimulatedNode* sink = fabric_.node(key.second);
     outlets_.at(key).may_be_replaced |= sink != nullptr && sink->spec.hosts.size() > 1;
   }
 }
 
-void Outlets::poll(const Moment& now) {
+void Outlets::poll(const Moment& now, absl::FunctionRef<bool(ChainKey, std::int32_t)> must_wait) {
   if (!began_local_) began_local_ = now.local;
-  while (next_poll() <= now.plant) advance(outlets_.at(timers_.begin()->second), now);
+  std::optional<Timer> passed;  // the last that waits
+  for (auto timer = timers_.begin(); timer != timers_.end() && timer->at_us <= now.plant;) {
+    if (must_wait(timer->outlet->chain, timer->outlet->priority)) {
+      passed = *timer++;
+      continue;
+    }
+    advance(*timer->outlet, now);
+    timer = passed ? timers_.upper_bound(*passed) : timers_.begin();
+  }
   leases_.poll(now);
   questions_.poll(now.local, report_.testimonies);
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
 #include <functional>
 #include <map>
 #include <memory>
@@ -60,9 +61,10 @@ class Outlets {
 
   // Call it whenever the clock has been read, before all else.
   void note_time(const Moment& now);
-  void poll(const Moment& now);
+  // `must_wait` is given a chain and its priority.
+  void poll(const Moment& now, absl::FunctionRef<bool(ChainKey, std::int32_t)> must_wait);
   // In plant time.
-  [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+  [[nodiscard]] Micros next_poll() const { return timers_.empty() ? kNever : timers_.begin()->at_us; }
   // After a step of the clock. If that only takes a jump back, each sink goes on after its last word.
   void restart(const Moment& now, bool goes_back);
 
@@ -120,11 +122,22 @@ class Outlets {
     absl::btree_set<Revision> triggered;  // the generations whose specs are
     PartWords parts;
     std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
+    ChainKey chain = kNoChain;
+    std::int32_t priority = 0;
     Micros timer_us = kNever;
     Micros known_from_us = kNever;  // the start of a cycle that was told before the clock's last step
     // This agent has been stalled for so long that another host may have told the sink the results which are missing
     // here. It tells of no missing frame until one comes in time again, or the ledger confirms its duty.
     bool may_be_replaced = false;
+  };
+
+  struct Timer {
+    Micros at_us = 0;
+    Outlet* outlet = nullptr;
+
+    bool operator<(const Timer& other) const {
+      return at_us != other.at_us ? at_us < other.at_us : outlet != other.outlet && *outlet->key < *other.outlet->key;
+    }
   };
 
   // When the sink is to hear its next word: of a frame that has not come, or else of the first that waits.
@@ -141,7 +154,7 @@ class Outlets {
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
   static Micros held_until(const Outlet& outlet, const Word& word, const Moment& now);
-  ReceiptPtr take(Outlet& outlet, Word word, const Moment& now);
+  ReceiptPtr take(Outlet& outlet, Word&& word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
   [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, Micros name_us) const;
   [[nodiscard]] bool may_be_only_copy(const Outlet& outlet, const Flow& flow) const;
@@ -169,11 +182,12 @@ class Outlets {
   bool was_served_ = false;
   Questions questions_;
   std::optional<Micros> began_local_;  // an earlier process may have told the sinks of the cycles before
+  Micros noted_us_ = 0;                // by note_time
   std::uint64_t tags_ = 0;
   absl::flat_hash_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   IndexedMap<Key, Outlet> outlets_;
   std::map<Key, std::pair<Micros, PartWords>> former_parts_;  // of outlets that have gone, and since when
-  absl::btree_set<std::pair<Micros, Key>> timers_;
+  absl::btree_set<Timer> timers_;
 };
 
 }  // namespace hollowmere::carrier

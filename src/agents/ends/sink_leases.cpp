@@ -19,8 +19,9 @@ HostTime SinkLeases::grant(const Key& key, const attachment::Program& sink, Micr
     const auto window = stints_.window_of(key.first, {key.second}, at_us);
     return window ? window->until_us : -kNever;
   };
-  const auto [found, is_new] = runs_.try_emplace(key, Run{sink, name_us});
+  const auto [found, is_new] = runs_.try_emplace(key);
   Run& run = found->second;
+  if (is_new) run = {sink, name_us};
   if (!is_new && (!renew(key, run, now) || end_of_stint(run.last_us) != end_of_stint(name_us))) run.first_us = name_us;
   run.last_us = name_us;
   run.told_local = now.local;

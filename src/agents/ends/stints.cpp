@@ -99,7 +99,7 @@ bool Stints::is_unsure_of(const std::string& chain, const HostedEnd& end) const 
 }
 
 std::optional<Stints::Window> Stints::window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const {
-  if (pact_.empty()) return Window{};
+  if (pact_.is_undisputed({chain, end})) return Window{};
   const HostPact::Key key(chain, end);
   const std::span<const Stint> stints = pact_.stints_of(key);
   const auto is_own = [this](const Stint& stint) { return pact_.is_own(stint); };
@@ -159,7 +159,7 @@ bool Stints::is_hosted(NodeIndex device) const { return std::ranges::binary_sear
 Micros Stints::alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const {
   const std::optional<Window> window = window_of(chain, end, name_us);
   if (!window) return -kNever;
-  const HostPact::Key key(chain, end);
+  const HostPact::KeyView key(chain, end);
   const Micros sure_local = std::min(lease_until_local_, pact_.sure_until(key));
   if (window->until_us == kNever) return sure_local;
   return std::min(sure_local, std::max(window->until_us - now_.plant + now_.local, pact_.awaited_until(key, now_)));

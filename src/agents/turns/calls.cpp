@@ -419,6 +419,7 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
 
 // They fill one batch after another, as the ledger has booked them.
 void Calls::start_batches(const Moment& now) {
+  if (seated_.empty()) return;
   for (auto& [seating, turns] : std::exchange(seated_, {})) {
     bool has_probationer = false;
     std::erase_if(turns, [&](const attachment::Turn& turn) {
@@ -433,6 +434,8 @@ void Calls::start_batches(const Moment& now) {
 }
 
 void Calls::queue(const Seating& seating, std::span<attachment::Turn> turns, const Moment& now) {
+  if (waiting_.empty() && lanes_[calls_.at(turns.front().tag).key.node].free_at(now.plant) <= now.plant)
+    return start(seating, turns, now);
   Waiting& batch = waiting_.emplace_back(Waiting{seating});
   for (attachment::Turn& turn : turns) {
     const Call& call = calls_.at(turn.tag);
@@ -445,6 +448,7 @@ void Calls::queue(const Seating& seating, std::span<attachment::Turn> turns, con
 
 void Calls::start_waiting(const Moment& now) {
   next_start_us_ = kNever;
+  if (waiting_.empty()) return;
   std::erase_if(waiting_, [&](Waiting& batch) {
     Lanes& lanes = lanes_[calls_.at(batch.turns.front().tag).key.node];
     const Micros start_us = std::min(lanes.free_at(now.plant), batch.latest_start_us);

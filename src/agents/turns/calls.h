@@ -89,6 +89,7 @@ class Calls {
     Message message;
     bool by_source = false;
   };
+  [[nodiscard]] bool has_answered() const { return !answered_.empty(); }
   [[nodiscard]] std::vector<Answered> take_answered() { return std::exchange(answered_, {}); }
 
   void sweep(Micros now_plant);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <map>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "base/check.h"
@@ -26,6 +27,15 @@ class IndexedMap : std::map<Key, Value> {
 
   [[nodiscard]] iterator find(const Key& key) { return look_up(key) ? *last_ : end(); }
   [[nodiscard]] const_iterator find(const Key& key) const { return look_up(key) ? const_iterator(*last_) : end(); }
+  // For a key whose name is a string, without a copy of that.
+  template <class Rest>
+  [[nodiscard]] iterator find(const std::pair<std::string_view, Rest>& key) {
+    return look_up(key) ? *last_ : end();
+  }
+  template <class Rest>
+  [[nodiscard]] const_iterator find(const std::pair<std::string_view, Rest>& key) const {
+    return look_up(key) ? const_iterator(*last_) : end();
+  }
   [[nodiscard]] Value& at(const Key& key) {
     CHECK(look_up(key));
     return (*last_)->second;
@@ -47,15 +57,35 @@ class IndexedMap : std::map<Key, Value> {
   }
 
  private:
+  struct Hash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    std::size_t operator()(const auto& key) const { return absl::HashOf(key); }
+    template <class Name, class Rest>
+    std::size_t operator()(const std::pair<Name, Rest>& key) const {
+      return absl::HashOf(absl::string_view(key.first.data(), key.first.size()), key.second);
+    }
+  };
+  struct Equal {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    template <class Like>
+    bool operator()(const Key& one, const Like& other) const {
+      if constexpr (std::is_same_v<Like, Key>) {
+        return one == other;
+      } else {
+        return one.second == other.second && one.first == other.first;
+      }
+    }
+  };
+
   // Puts its entry into `last_`, if there is one.
-  bool look_up(const Key& key) const {
-    if (last_ && (*last_)->first == key) return true;
+  bool look_up(const auto& key) const {
+    if (last_ && Equal()((*last_)->first, key)) return true;
     const auto found = index_.find(key);
     if (found != index_.end()) last_ = found->second;
     return found != index_.end();
   }
 
-  absl::flat_hash_map<Key, iterator> index_;
+  absl::flat_hash_map<Key, iterator, Hash, Equal> index_;
   mutable std::optional<iterator> last_;
 };
 
