@@ -96,6 +96,46 @@ TEST_F(Healing, AFullPlantIsAsItWasWithinASecond) {
   }
 }
 
+// N2481
+TEST_F(Healing, AnAgentThatComesBackSlowerGivesUpItsHighestPrioritiesUntilTheRestFit) {
+  const auto hear = [&](NodeIndex node, double share_of_a_chain, std::uint64_t kind) {
+    Machine machine{.millicores = 4'000, .turn_ns = 1'000, .kind = kind};
+    machine.turn_ns *= share_of_a_chain / use_of(machine, work_of_turn(10'000)).share;
+    leader.apply({ledger::Register{.nodes = {node}, .address = "a:1", .machine = machine}});
+  };
+  for (const auto& [id, priority] : {std::pair("a", 5), {"b", 9}, {"c", 1}}) {
+    Spec spec = chain_spec(id, 1'000);
+    std::tie(spec.attached, spec.stages[0].program, spec.priority) = std::tuple(true, "p", priority);
+    spec.stages[0].on = {kEdgeA, kEdgeB};
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    planner.set_open(node_part(kEdgeB), false);
+    const Put put{.spec = share(spec), .grants = std::get<job_pool::Grants>(planner.plan(spec))};
+    ASSERT_FALSE(leader.apply({Decide{.steps = {put}, .plant_version = 1}}).again);
+    start(id);
+  }
+  hear(kEdgeA, 0.3, 1);
+  live_for(5 * kSecond);
+  for (const char* id : {"a", "b", "c"}) EXPECT_EQ(grants(id), on(kEdgeA));
+
+  hear(kEdgeA, 0.45, 2);
+  live_for(5 * kSecond);
+  EXPECT_EQ(grants("b"), on(kEdgeB));
+  for (const char* id : {"a", "c"}) EXPECT_EQ(grants(id), on(kEdgeA));
+
+  // With no other place they stay, until one has time for them.
+  hear(kEdgeB, 0.6, 1);
+  hear(kEdgeA, 0.6, 3);
+  live_for(10 * kSecond);
+  const std::size_t jobs = leader.jobs;
+  live_for(30 * kSecond);
+  EXPECT_EQ(leader.jobs, jobs);
+  EXPECT_EQ(grants("a"), on(kEdgeA));
+  hear(kEdgeB, 0.1, 1);
+  live_for(5 * kSecond);
+  EXPECT_EQ(grants("a"), on(kEdgeB));
+  EXPECT_EQ(grants("c"), on(kEdgeA));
+}
+
 TEST_F(Healing, AChainThatIsNoWorseOffStaysAndNothingIsSearchedAtRest) {
   run_on(kEdgeA, "c", 5);
   fail(kEdgeA);

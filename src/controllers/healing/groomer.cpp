@@ -38,6 +38,7 @@ void Groomer::on_new_ledger(const ledger::Tables& tables, Micros now) {
   stop();
   moving_.clear();
   lacking_ = 0;
+  openings_with_agents_.reset();
   closed_parts_ = tables.closed_parts;
   const auto has_seats = [](const Holding& holding) { return !holding.grant->seats.empty(); };
   tables.chains.for_each([&](const ChainPtr& chain) {
@@ -93,12 +94,22 @@ void Groomer::tend(const ledger::Ledger& ledger, Micros now, bool leading, bool 
   if (now >= moving_until_) moving_.clear();
   if (!leading || (planning_ && pool_.background_wait() > 0)) return stop();  // or a request needs the thread
   if (planning_ || is_proposing_ || !moving_.empty() || !repairs_are_idle) return;
+  look_at_agents(ledger);
   propose_wave(ledger);
   if (is_proposing_) return;
   if (!homecoming_.is_due || lacking_ == 0) homecoming_until_ = 0;
   for (Duty* duty : {&homecoming_, &healing_, &merging_}) {
     if ((duty == &homecoming_) == is_homecoming(now) && duty->is_due && now >= duty->rest_until) return plan(*duty);
   }
+}
+
+// A new timing is an opening too.
+void Groomer::look_at_agents(const ledger::Ledger& ledger) {
+  if (now_ < agents_seen_ + kPatience || std::exchange(openings_with_agents_, openings_) == openings_) return;
+  agents_seen_ = now_;
+  healing_.is_due |= std::ranges::any_of(ledger.occupancy().agent_loads().nodes(), [&](NodeIndex node) {
+    return has_become_too_slow(ledger.occupancy(), ledger.tables(), node);
+  });
 }
 
 void Groomer::plan(Duty& duty) {

@@ -37,6 +37,7 @@ class Groomer {
 
   void thin_out(Micros now);
   void stop();
+  void look_at_agents(const ledger::Ledger& ledger);
   void plan(Duty& duty);
   void propose_wave(const ledger::Ledger& ledger);
 
@@ -61,6 +62,9 @@ class Groomer {
   std::size_t lacking_ = 0;  // chains that lack what a failure has taken
   std::size_t closed_parts_ = 0;
   std::uint64_t openings_ = 0;
+  // When the agents' loads were last looked at.
+  std::optional<std::uint64_t> openings_with_agents_;
+  Micros agents_seen_ = -kNever;
 };
 
 }  // namespace hollowmere::healing

@@ -7,6 +7,7 @@
 #include "healing/shuffle.h"
 #include "ledger/failures/home.h"
 #include "model/protection.h"
+#include "planner/grant_search.h"
 #include "repair/protect_again.h"
 
 namespace hollowmere::healing {
@@ -48,6 +49,7 @@ class Search {
     bring_back(lacking);
     std::erase_if(lacking, [&](const Mover* mover) { return !mover->lacks || awaits_a_part(*mover->chain); });
     if (scope == Scope::all) {
+      relieve_agents();
       for (Mover* mover : others) attempt(&Search::bring_home, *mover);
       for (Mover* mover : others) attempt(&Search::find_better, *mover);
       // It reads the tables, so it needs an itinerary to itself.
@@ -67,6 +69,27 @@ class Search {
     if (!(this->*errand)(mover)) shuffle_.undo_errand();
   }
 
+  // The highest priority leaves first, since the agent sheds from those that stay. No plan passes such an agent.
+  void relieve_agents() {
+    const auto is_on_slow_agent = [&](const GrantPtr& grant) {
+      return grant->attached && std::ranges::any_of(agents_on(*tables_.plant, *grant), [&](NodeIndex node) {
+               return has_become_too_slow(planner_.search().bookings().occupancy(), tables_, node);
+             });
+    };
+    std::vector<Mover*> movers;
+    for (const ChainPtr& chain : shuffle_.chains()) {
+      if (std::ranges::any_of(chain->grants, is_on_slow_agent, &Holding::grant))
+        movers.push_back(&shuffle_.mover_of(chain->id()));
+    }
+    std::ranges::stable_sort(movers, std::greater(), [](const Mover* mover) { return mover->chain->spec->priority; });
+    for (Mover* mover : movers) {
+      if (progress_.abandoned || shuffle_.size() >= kMostMoves) return;
+      if (!mover->can_move || mover->lacks || std::ranges::none_of(mover->place, is_on_slow_agent)) continue;
+      shuffle_.begin_errand();
+      move_anywhere(*mover);
+    }
+  }
+
   // A revoked chain that cannot go home takes any place before one of a lower priority is readmitted.
   void bring_back(std::span<Mover* const> lacking) {
     std::vector<Mover*> left_out;
@@ -75,7 +98,7 @@ class Search {
       const bool is_revoked = mover->chain->over();
       while (is_revoked && outranking < left_out.size() &&
              left_out[outranking]->chain->spec->priority > mover->chain->spec->priority)
-        attempt(&Search::readmit_anywhere, *left_out[outranking++]);
+        attempt(&Search::move_anywhere, *left_out[outranking++]);
       const auto takes_its_home = [&](Mover* higher) { return take_home_of(*mover->chain, *higher); };
       if (!is_revoked || std::ranges::none_of(std::span(left_out).first(outranking), takes_its_home))
         attempt(&Search::bring_home, *mover);
@@ -93,7 +116,7 @@ class Search {
     return shuffle_.move(higher, repair::proven_home(tables_, heir), Purpose::heal);
   }
 
-  bool readmit_anywhere(Mover& mover) {
+  bool move_anywhere(Mover& mover) {
     const auto any = [](const Grants& /*place*/) { return true; };
     return shuffle_.move(mover, shuffle_.search(mover, *mover.chain->spec, {}, any), Purpose::heal);
   }
@@ -186,6 +209,11 @@ class Search {
 };
 
 }  // namespace
+
+bool has_become_too_slow(const Occupancy& booked, const ledger::Tables& tables, NodeIndex node) {
+  const Machines& machines = tables.programs->machines;
+  return machines.find(node) != nullptr && !booked.agent_loads().use_at(node, machines).fits();
+}
 
 Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
                      job_pool::Progress& progress) {

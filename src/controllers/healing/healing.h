@@ -13,7 +13,7 @@ inline constexpr Micros kWaitToRestore = 2 * kSecond;
 
 enum class Scope : std::uint8_t {
   homecoming,  // chains that lack something go home (ledger/failures/home.h), and those in their way make way
-  all,         // also searches for other places, and shortens paths and gaps
+  all,         // also searches for other places, shortens paths and gaps, and relieves agents that are too slow
 };
 
 struct Healing {
@@ -22,8 +22,11 @@ struct Healing {
   bool awaits_a_part = false;  // some chain has left a part that is not back yet
 };
 
-// Each errand gives a chain back what it lacks, or else shortens the sum of all paths and gaps. So healing comes to an
-// end. The planner must hold the tables' grants, and is left as it was.
+// The node's agent has timed itself, and has less processor time than its chains were given.
+bool has_become_too_slow(const Occupancy& booked, const ledger::Tables& tables, NodeIndex node);
+
+// Each errand gives a chain back what it lacks, takes it off such an agent, or else shortens the sum of all paths and
+// gaps. So healing comes to an end. The planner must hold the tables' grants, and is left as it was.
 Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
                      job_pool::Progress& progress);
 
