@@ -3,11 +3,9 @@
 #include <fmt/core.h>
 #include <poll.h>
 
-#include <atomic>
 #include <cmath>
 #include <deque>
 #include <stdexcept>
-#include <thread>
 
 #include "../../../sdk/hollowmere.h"
 #include "carrier/carrier.h"
@@ -90,8 +88,10 @@ class Station final : private carrier::Host, private carrier::Network {
         reads = true;
       });
     }
-    if (programs_are_ready || has_news()) {
-      attachment::Events events = programs_.poll(host_time(now_));
+    programs_.begin_watch();
+    attachment::Events events =
+        programs_are_ready || has_news() ? programs_.poll(host_time(now_)) : programs_.look(host_time(now_));
+    if (!events.empty()) {
       unanswered_ -= std::ssize(events.done) + std::ssize(events.taken);
       attached_ += events.presence.size();
       carrier_.on_programs(std::move(events), now_);
@@ -99,7 +99,6 @@ class Station final : private carrier::Host, private carrier::Network {
     while (carrier_.step(now_)) {
     }
     carrier_.flush();
-    programs_.flush();
     carrier_.report() = {};
     return has_sent_ || has_news();
   }
@@ -135,6 +134,40 @@ class Station final : private carrier::Host, private carrier::Network {
   carrier::Carrier carrier_{{}, *this, *this};
 };
 
+// They are served on the timing's own thread. Another would have to be woken, and on a busy machine that takes several
+// times as long as the work that is to be timed.
+class Programs {
+ public:
+  // They are named by their numbers.
+  Programs(const fs::path& folder, const std::vector<hm_role>& roles, const char* node, int count) {
+    for (int number = 0; number < count; ++number) {
+      for (const hm_role role : roles) {
+        hm_open(&members_.emplace_back(), role, node, std::to_string(number).c_str(), folder.c_str());
+        hm_group_add(&group_, &members_.back());
+      }
+    }
+  }
+  ~Programs() { hm_group_close(&group_); }
+  Programs(const Programs&) = delete;
+  Programs& operator=(const Programs&) = delete;
+
+  void hurry_to_attach() { group_.attach_at_us = 0; }
+  // Answers all that is due, and returns how many good results the sinks have had.
+  int serve() {
+    int results = 0;
+    hm_turn turn;
+    while (hm_program* program = hm_group_next(&group_, &turn, 0)) {
+      if (turn.output_capacity == 0 && turn.cause == HM_OK) ++results;
+      hm_done(program, turn.output_capacity);
+    }
+    return results;
+  }
+
+ private:
+  std::deque<hm_program> members_;
+  hm_group group_{};
+};
+
 class Trial {
  public:
   Trial(const fs::path& folder, bool is_apart) {
@@ -149,11 +182,12 @@ class Trial {
     } else {
       device.obey(slice_of(std::array{kDevice, kServer}, {}));
     }
-    start_programs(server_folder, {HM_STAGE}, "server", 1);
-    start_programs(device_folder, {HM_SOURCE, HM_SINK}, "device", kChains);
+    programs_.emplace_back(server_folder, std::vector{HM_STAGE}, "server", 1);
+    programs_.emplace_back(device_folder, std::vector{HM_SOURCE, HM_SINK}, "device", kChains);
     // Connections are accepted at a limited pace.
     settle([&] {
       now_ += kPeriodUs;
+      for (Programs& some : programs_) some.hurry_to_attach();
       return device.attached() + (is_apart ? server.attached() : 0) < 1 + 2 * kChains;
     });
     for (Station& station : stations_) station.obey(carrier::SetClock{.serving = true});
@@ -165,9 +199,6 @@ class Trial {
           protocol::BeginDuty{holding.spec->id, duty_of(*holding.spec, holding.generation, now_ + kPeriodUs), true});
       device.obey(carrier::Start{holding.id, now_ + kPeriodUs});
     }
-  }
-  ~Trial() {
-    for (std::jthread& program : programs_) program.request_stop();
   }
 
   // The best mean of one frame.
@@ -185,27 +216,6 @@ class Trial {
   }
 
  private:
-  // One thread serves them all. They are named by their numbers.
-  void start_programs(const fs::path& folder, const std::vector<hm_role>& roles, const char* node, int count) {
-    programs_.emplace_back([=, this](const std::stop_token& stop) {
-      std::deque<hm_program> members;
-      hm_group group{};
-      for (int number = 0; number < count; ++number) {
-        for (const hm_role role : roles) {
-          hm_open(&members.emplace_back(), role, node, std::to_string(number).c_str(), folder.c_str());
-          hm_group_add(&group, &members.back());
-        }
-      }
-      for (hm_turn turn; !stop.stop_requested();) {
-        hm_program* program = hm_group_next(&group, &turn, 1);
-        if (program == nullptr) continue;
-        if (turn.output_capacity == 0 && turn.cause == HM_OK) ++results_;
-        hm_done(program, turn.output_capacity);
-      }
-      hm_group_close(&group);
-    });
-  }
-
   void settle(auto waits) {
     const Micros give_up = monotonic_now() + kLongestWait;
     std::vector<pollfd> watched;
@@ -215,8 +225,9 @@ class Trial {
     }
     for (bool has_more = true; has_more || waits();) {
       if (monotonic_now() > give_up) throw std::runtime_error("its own programs do not answer");
-      has_more |= std::ranges::any_of(stations_, &Station::has_news);
-      poll(watched.data(), watched.size(), std::exchange(has_more, false) ? 0 : 10);
+      for (Programs& some : programs_) results_ += some.serve();
+      poll(watched.data(), watched.size(), 0);
+      has_more = false;
       worked_ns_ += nanoseconds_for([&] {
         for (std::size_t at = 0; at < stations_.size(); ++at)
           has_more |= stations_[at].work(watched[2 * at].revents != 0, watched[2 * at + 1].revents != 0);
@@ -237,8 +248,8 @@ class Trial {
   Micros now_ = (monotonic_now() / kPeriodUs + 1'000'000) * kPeriodUs;
   std::deque<Station> stations_;
   double worked_ns_ = 0;  // without the waits, which a thread at full load does not have
-  std::atomic<int> results_ = 0;
-  std::vector<std::jthread> programs_;
+  int results_ = 0;
+  std::deque<Programs> programs_;
 };
 
 }  // namespace

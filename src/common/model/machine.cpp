@@ -26,8 +26,8 @@ std::int32_t Machine::copiers() const { return std::clamp(millicores / 2'000, 1,
 
 const Machine& default_machine() {
   static constexpr Machine kDefault{.millicores = 8'000,
-                                    .turn_ns = 8'000,
-                                    .message_ns = 8'000,
+                                    .turn_ns = 3'500,
+                                    .message_ns = 5'000,
                                     .parcel_out_ns = 5'000,
                                     .parcel_in_ns = 3'000,
                                     .byte_out_ps = 200,
