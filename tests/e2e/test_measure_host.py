@@ -1,9 +1,14 @@
 import json
 import os
 import subprocess
+import sys
+from pathlib import Path
 from unittest import mock
 
 import harness
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "sdk"))
+import hollowmere  # noqa: E402
 
 
 class MeasureHost(harness.TestCase):
@@ -42,3 +47,35 @@ class MeasureHost(harness.TestCase):
         for agent in agents:
             self.assertGreater(agent["machine"]["turn_ns"], 500)
             self.assertEqual(agent["machine"]["packet_ns"], 0, "loopback has no card")
+
+    def test_real_frames_are_admitted_by_that_timing_and_no_more_than_it_allows(self):
+        self.enterContext(mock.patch.dict(os.environ))
+        os.environ.pop("HOLLOWMERE_OVERBOOK", None)
+        layout = harness.plant(edges=1, cycle_us=100_000, slot_us=25, jitter={"host": {"table": [[40_000, 0]]}})
+        for link in layout["links"]:
+            link.update(jitter="host", mbps=100_000)
+        cluster = self.start(layout, controllers=1, agents=1)
+        source, sink = hollowmere.source("cam-1", "c", cluster.dir), hollowmere.sink("plc-1", "c", cluster.dir)
+        group = hollowmere.Group([source, sink])
+        self.addCleanup(group.close)
+        spec = harness.chain("c", attached=True, stages=[], bytes=8, deadline_us=1_000_000, readmit=True)
+        cluster.put(spec)
+
+        def gets_a_result():
+            while found := group.next(0.01):
+                program, item = found
+                if program is source:
+                    item.send(b"x")
+                elif item.payload == b"x":
+                    return True
+        harness.wait_for(gets_a_result, "a result")
+
+        # Each of these has 20,000 turns in a second. Whatever the timing was, they get a good part of one thread.
+        puts = [{"op": "put", "chain": {**spec, "id": f"fast-{number}", "period_us": 100}} for number in range(60)]
+        results = cluster.call("POST", "/v1/changeovers?dry_run=true", {"changes": puts})["results"]
+        refused = [one for one in results if "reason" in one]
+        self.assertEqual({error["field"] for error in refused}, {"machine"}, refused[:1])
+        machine = cluster.get("/v1/ledger")["agents"][0]["machine"]
+        share = 20_000e-9 * machine["turn_ns"]
+        self.assertLess((len(puts) - len(refused)) * share, 0.5)
+        self.assertGreater((len(puts) - len(refused) + 1) * share, 0.1 * min(1, machine["cores"]))

@@ -198,8 +198,13 @@ class SdkTest(harness.TestCase):
                 periods = (int(instances[-1]) - int(instances[9])) // PERIOD_US
                 self.assertEqual(10 + sum(map(int, skipped[10:])), periods)
 
+    def test_programs_of_release_0_5_0_serve_a_chain_together_with_a_group(self):
+        self.check_old_programs(Path(__file__).parent / "fixtures/sdk-0.5.0")
+
     def test_programs_of_release_0_6_0_serve_a_chain_together_with_a_group(self):
-        old = Path(__file__).parent / "fixtures/sdk-0.6.0"
+        self.check_old_programs(Path(__file__).parent / "fixtures/sdk-0.6.0")
+
+    def check_old_programs(self, old):
         self.spawn(sys.executable, "-B", "-c", f"import sys; sys.path.insert(0, '{old}')\n{SOURCE}")
         self.spawn(self.compile((SDK.parent / "examples/programs/model.c").read_text(), old), "edge-1")
         wait_for(lambda: self.processes("count-spots"), "it to attach")
@@ -208,6 +213,12 @@ class SdkTest(harness.TestCase):
         group = hollowmere.Group([hollowmere.sink("plc-1", "c", self.cluster.dir)])
         self.addCleanup(group.close)
         wait_for(lambda: (found := group.next(0.1)) and found[1].payload == bytes(4), "a result")
+        group.close()
+        wait_for(lambda: self.processes("c") == 1, "the sink to leave")
+        sink = "import hollowmere\nprint(next(bytes(r.payload) for r in hollowmere.sink('plc-1', 'c') if not r.cause))"
+        child = self.spawn(sys.executable, "-B", "-c", f"import sys; sys.path.insert(0, '{old}')\n{sink}",
+                           stdout=subprocess.PIPE, text=True)
+        self.assertEqual(child.communicate(timeout=harness.PATIENCE_S)[0], f"{bytes(4)}\n")
 
     def test_one_thread_serves_the_sources_stages_and_sinks_of_many_chains_also_after_it_has_left(self):
         names = [f"c{number}" for number in range(4)]
