@@ -15,6 +15,7 @@
 #include <mutex>
 #include <thread>
 
+#include "agent_host/core_watch.h"
 #include "agent_host/keep_awake.h"
 #include "agent_host/loop_guard.h"
 #include "agent_host/state_file.h"
@@ -78,6 +79,8 @@ struct Mailbox {
   std::exception_ptr failure;
   std::atomic<bool> stopping = false;
   LoopGuard loop;
+  KeepAwake keep_awake;
+  CoreWatch cores{keep_awake};  // for the loop's thread
   Descriptor bell{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
 };
 
@@ -242,7 +245,7 @@ class Runner final : private carrier::Host, private carrier::Network {
     socket_.flush();
     return monotonic_now();
   }
-  void stay_awake(Micros until) override { keep_awake_.until(until + kTimeToWake); }
+  void stay_awake(Micros until) override { mailbox_.keep_awake.until(until + kTimeToWake); }
   void add_landing(const carrier::Landing& landing) override { socket_.expect(landing); }
   void remove_landings(GrantId grant) override { socket_.forget(grant); }
   void expect(const attachment::Program& program, const attachment::Room& room) override {
@@ -290,7 +293,6 @@ class Runner final : private carrier::Host, private carrier::Network {
   Micros rested_ = 0;
   Micros polled_ = 0;  // its sockets
   Micros reported_ = 0;
-  KeepAwake keep_awake_;
   carrier::Carrier carrier_;
 };
 
@@ -345,7 +347,10 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
 
   std::optional<Report> take_report() {
     if (!mailbox_) return std::nullopt;
-    mailbox_->loop.note_round(monotonic_now());
+    const Micros now = monotonic_now();
+    mailbox_->loop.note_round(now);
+    const carrier::Crowding crowding = mailbox_->cores.look(now);
+    if (std::exchange(crowding_, crowding) != crowding) give({crowding});
     const std::lock_guard lock(mailbox_->mutex);
     if (mailbox_->failure) std::rethrow_exception(mailbox_->failure);
     return std::exchange(mailbox_->report, std::nullopt);
@@ -409,6 +414,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   carrier::Service service_;
   std::optional<protocol::Slice> slice_;
   std::vector<carrier::Order> faults_;
+  carrier::Crowding crowding_ = carrier::Crowding::none;  // that the carrier knows of
   std::optional<Mailbox> mailbox_;
   std::thread thread_;
 };

@@ -18,6 +18,12 @@ void move_to_core(int core) {
 
 }  // namespace
 
+Micros processor_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec / 1'000;
+}
+
 KeepAwake::~KeepAwake() {
   if (!spinner_.joinable()) return;
   is_stopping_ = true;
@@ -33,6 +39,7 @@ void KeepAwake::until(Micros time) {
     bell_ = Descriptor(eventfd(0, EFD_CLOEXEC));
     CHECK(bell_);
     spinner_ = std::thread([this] { spin(); });
+    if (clockid_t clock = 0; pthread_getcpuclockid(spinner_.native_handle(), &clock) == 0) clock_ = clock;
   }
   if (is_resting_.exchange(false)) eventfd_write(bell_.get(), 1);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <ctime>
 #include <thread>
 
 #include "base/descriptor.h"
@@ -8,6 +9,9 @@
 #include "base/time.h"
 
 namespace hollowmere::agent_host {
+
+// What that clock of a thread or a process shows.
+Micros processor_time(clockid_t clock);
 
 // Keeps one thread's core from going to sleep, so that the thread's timers fire on time.
 //
@@ -25,6 +29,8 @@ class KeepAwake {
 
   // The caller's present core stays awake at least until that time of the monotonic clock. It never waits.
   void until(Micros time);
+  // That it has spun for. Any thread may ask.
+  [[nodiscard]] Micros processor_time() const { return clock_ != 0 ? agent_host::processor_time(clock_) : 0; }
 
  private:
   void spin();
@@ -34,6 +40,7 @@ class KeepAwake {
   std::atomic<int> core_ = -1;
   std::atomic<bool> is_resting_ = false;  // the spinner waits for the bell
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<clockid_t> clock_ = 0;      // the spinner's
   Descriptor bell_;
   std::thread spinner_;  // started at the first call
 };

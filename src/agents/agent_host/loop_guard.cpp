@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent_host/keep_awake.h"
 #include "base/check.h"
 #include "model/timers.h"
 
@@ -53,20 +54,14 @@ bool LoopGuard::look(Micros now) {
     owed_ = 0;
   } else if (looked_ == kNever) {
     looked_ = now;
-    used_ = processor_time();
+    used_ = processor_time(clock_);
   } else if (now >= looked_ + kLookEvery) {
-    const Micros before = std::exchange(used_, processor_time());
+    const Micros before = std::exchange(used_, processor_time(clock_));
     owed_ = std::clamp(owed_ + (now - std::exchange(looked_, now)) / 5 - (used_ - before), -kLookEvery, kLookEvery);
     if (is_overdue && owed_ > 0) helped_until_ = now + kHelpFor;
   }
   set_raised(owed_ > 0 && now < helped_until_);
   return is_raised_;
-}
-
-Micros LoopGuard::processor_time() const {
-  timespec time{};
-  clock_gettime(clock_, &time);
-  return time.tv_sec * kSecond + time.tv_nsec / 1'000;
 }
 
 void LoopGuard::set_raised(bool is_raised) {

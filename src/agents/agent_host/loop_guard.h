@@ -35,7 +35,6 @@ class LoopGuard {
  private:
   static constexpr Micros kLookEvery = kMillisecond;
 
-  [[nodiscard]] Micros processor_time() const;
   void hurry_if_late(Micros now);
   void set_raised(bool is_raised);
   void set_priority(int priority) const;

@@ -67,6 +67,7 @@ class Carrier::Parts {
   }
   void take(const protocol::Testimony& testimony);
   void take(const Service& service);
+  void take(Crowding crowding) { shedder_.set_crowding(crowding, now_.local); }
   void take(const protocol::Remove& remove);
   void take(const protocol::SetStints& news);
   void take(const InferStints& order);

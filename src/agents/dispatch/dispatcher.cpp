@@ -60,6 +60,8 @@ void Dispatcher::take_answers() {
     if (!by_source) ++frame.hop;
     const Flow* flow = table_.flow_at_place(frame);
     if (flow == nullptr) continue;
+    if (frame.fate == Fate::overran || frame.fate == Fate::host_lag)
+      shedder_.note_overrun(now_.local, flow->holding.spec->priority);
     if (by_source && frame.release_us >= flow->stop_us) message.drop(Fate::no_grant);
     if (!message.is_alive())
       drop_notes_.note_unanswered(*flow, message, by_source ? place_of_program(*flow, frame.hop) : frame.hop);
@@ -221,6 +223,7 @@ void Dispatcher::depart(Flow& flow, Depart&& task) {
   if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
   if (task.start == Depart::given_up) {
+    shedder_.note_overrun(now_.local, flow.holding.spec->priority);
     if (task.message.lapse->fate == Fate::host_lag)
       shedder_.note_loss(Shedder::timers, now_.local, flow.holding.spec->priority);
     forwarder_.joins().take(task.held.frame);

@@ -83,23 +83,35 @@ void Shedder::note_lateness(const Reading& reading) {
 }
 
 void Shedder::note_lapse(Line line, Micros now, std::int32_t priority) {
-  if (now < wary_until_ && lines_[line].late_us > kLongestRound) count_loss(lines_[line], now, priority);
+  if (now < wary_until_ && lines_[line].late_us > kLongestRound && lines_[line].is_overload())
+    count_loss(now, priority);
 }
 
 void Shedder::note_loss(Line line, Micros now, std::int32_t priority) {
   // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
   if (line == timers && lines_[line].late_us <= kLongestRound) return;
-  if (lines_[line].is_overload()) wary_until_ = now + kRelatedLosses;
-  count_loss(lines_[line], now, priority);
+  if (!lines_[line].is_overload()) return;
+  wary_until_ = now + kRelatedLosses;
+  count_loss(now, priority);
+}
+
+void Shedder::set_crowding(Crowding crowding, Micros now) {
+  crowding_ = crowding;
+  if (crowding == Crowding::full) end_trial(now, INT32_MAX);
+}
+
+void Shedder::note_overrun(Micros now, std::int32_t priority) {
+  if (crowding_ == Crowding::full) count_loss(now, priority);
 }
 
 void Shedder::note_loss(const Reading& reading) {
   // A loss with so little lateness is the doing of the carrier's own thread.
-  if (inlets_[reading.inlet].late_us > kLongestRound) count_loss(inlets_[reading.inlet], reading.read, INT32_MAX);
+  const Lateness& inlet = inlets_[reading.inlet];
+  if (inlet.late_us > kLongestRound && inlet.is_overload()) count_loss(reading.read, INT32_MAX);
 }
 
-void Shedder::count_loss(const Lateness& line, Micros now, std::int32_t priority) {
-  if (!line.is_overload() || now - last_loss_ < kOneLoss || now < settled_) return;
+void Shedder::count_loss(Micros now, std::int32_t priority) {
+  if (now - last_loss_ < kOneLoss || now < settled_) return;
   losses_ = now - std::exchange(last_loss_, now) <= kRelatedLosses ? losses_ + 1 : 1;
   shed_some(now, priority);
 }
@@ -117,23 +129,22 @@ std::vector<Shedder::Carried*> Shedder::ranked(bool is_shed) {
   return chains;
 }
 
+bool Shedder::end_trial(Micros now, std::int32_t up_to_priority) {
+  std::vector<Carried*> on_trial = ranked(false);
+  const std::int64_t load = load_of(on_trial);
+  std::erase_if(on_trial,
+                [&](const Carried* one) { return now - one->changed >= kTrial || one->priority > up_to_priority; });
+  if (on_trial.empty()) return false;
+  std::tie(too_much_, losses_, to_try_) = std::tuple(load, 1, 1);
+  for (Carried* one : on_trial) set_shed(*one, true, now);
+  return true;
+}
+
 void Shedder::shed_some(Micros now, std::int32_t up_to_priority) {
   const std::vector<Carried*> carried = ranked(false);
-  const auto is_on_trial = [&](const Carried* one) {
-    return now - one->changed < kTrial && one->priority <= up_to_priority;
-  };
-  const auto on_trial = std::ranges::find_if(carried, is_on_trial);
   // Nobody would gain by shedding the last one.
-  if (carried.size() < 2 || (on_trial == carried.end() && losses_ < kLossesToShed)) return;
-  too_much_ = load_of(carried);
-  losses_ = 1;
-  to_try_ = 1;
-  if (on_trial != carried.end()) {
-    for (Carried* one : carried) {
-      if (is_on_trial(one)) set_shed(*one, true, now);
-    }
-    return;
-  }
+  if (carried.size() < 2 || end_trial(now, up_to_priority) || losses_ < kLossesToShed) return;
+  std::tie(too_much_, losses_, to_try_) = std::tuple(load_of(carried), 1, 1);
   std::int64_t excess = too_much_ / kStepsToShedAll;
   for (std::size_t index = 0; index + 1 < carried.size() && excess > 0; ++index) {
     if (carried[index]->priority > up_to_priority) break;
@@ -144,7 +155,7 @@ void Shedder::shed_some(Micros now, std::int32_t up_to_priority) {
 
 // Each trial that goes well doubles the next, up to an eighth of all chains' load.
 void Shedder::try_some_more(Micros now) {
-  if (!sheds_any()) return;
+  if (!sheds_any() || crowding_ != Crowding::none) return;
   std::size_t tried = 0;
   for (std::int64_t left = (load_of(ranked(false)) + load_of(ranked(true))) / kStepsToShedAll;
        tried < to_try_ && left >= 0; ++tried) {

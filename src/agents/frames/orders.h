@@ -85,10 +85,17 @@ struct Service {
   bool operator==(const Service&) const = default;
 };
 
+// How the agent's cores stand, if it takes a large part of them itself (agent_host/core_watch.h).
+enum class Crowding : std::uint8_t {
+  none,
+  tight,  // there is no time for more
+  full,   // programs have to wait for a core
+};
+
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
                            SwitchOver, protocol::HostWord, ClaimReserve, protocol::Remove, protocol::BeginDuty,
                            protocol::EndDuty, SendTest, MayMark, protocol::AskVacate, protocol::SetStints, InferStints,
-                           Informed, protocol::Testimony, Service>;
+                           Informed, protocol::Testimony, Service, Crowding>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {

@@ -1,0 +1,61 @@
+#include "agent_host/core_watch.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <cinttypes>
+#include <cstdio>
+#include <fstream>
+#include <string>
+#include <utility>
+
+namespace hollowmere::agent_host {
+namespace {
+
+// The kernel tells of idle time in steps of 10 ms.
+constexpr Micros kLookEvery = 200 * kMillisecond;
+// With less, other work has filled the cores, and shedding would free little of them.
+constexpr double kLeastOwnShare = 0.4;
+constexpr double kIdleWhenFull = 0.04;
+constexpr double kIdleWhenTight = 0.15;
+
+// Of those cores, since the machine's start.
+std::optional<Micros> idle_time(const cpu_set_t& cores) {
+  std::ifstream stat("/proc/stat");
+  std::optional<Micros> sum_us;
+  std::string line;
+  std::getline(stat, line);  // all cores together
+  while (std::getline(stat, line)) {
+    unsigned core = 0;
+    std::int64_t idle = 0;
+    std::int64_t waiting = 0;
+    // NOLINTNEXTLINE(cert-err34-c): the kernel has written them
+    if (std::sscanf(line.c_str(), "cpu%u %*u %*u %*u %" SCNd64 " %" SCNd64, &core, &idle, &waiting) != 3) break;
+    if (CPU_ISSET(core, &cores)) sum_us = sum_us.value_or(0) + (idle + waiting) * kSecond / sysconf(_SC_CLK_TCK);
+  }
+  return sum_us;
+}
+
+}  // namespace
+
+carrier::Crowding CoreWatch::crowding_of(double own, double idle) {
+  if (own < kLeastOwnShare || idle >= kIdleWhenTight) return carrier::Crowding::none;
+  return idle < kIdleWhenFull ? carrier::Crowding::full : carrier::Crowding::tight;
+}
+
+carrier::Crowding CoreWatch::look(Micros now) {
+  cpu_set_t cores;
+  if (now < looked_ + kLookEvery || sched_getaffinity(0, sizeof cores, &cores) != 0) return crowding_;
+  const double all_us = static_cast<double>(now - std::exchange(looked_, now)) * CPU_COUNT(&cores);
+  const auto share_since = [all_us](Micros& before_us, Micros now_us) {
+    return static_cast<double>(now_us - std::exchange(before_us, now_us)) / all_us;
+  };
+  const double spun = share_since(spun_us_, spinner_.processor_time());
+  const double own = share_since(own_us_, processor_time(CLOCK_PROCESS_CPUTIME_ID)) - spun;
+  const std::optional<Micros> idle_us = own >= kLeastOwnShare ? idle_time(cores) : std::nullopt;
+  crowding_ = crowding_of(own, idle_us && idle_us_ ? share_since(*idle_us_, *idle_us) + spun : 1);
+  idle_us_ = idle_us;
+  return crowding_;
+}
+
+}  // namespace hollowmere::agent_host
