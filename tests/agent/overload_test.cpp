@@ -193,6 +193,35 @@ TEST(Shedding, AThreadThatStaysBehindKeepsTheHigherPriorityOnTimeFromTheFirstFra
   for (GrantId id = 1; id <= kChains; ++id) EXPECT_THAT(works.misses(id == 5 ? "high" : std::to_string(id)), IsEmpty());
 }
 
+// N2480: the agent is on time, but its stage is too slow for as long as both chains are carried.
+TEST(Shedding, OverrunsShedTheLowestPriorityOnlyWhileTheAgentsCoresAreFull) {
+  Works works(true);
+  works.admit(attached({.id = 1, .generation = 1, .chain = "high", .priority = 7}));
+  works.admit(attached({.id = 2, .generation = 2, .chain = "low", .release_us = 4'000, .priority = 2}));
+  const std::vector<carrier::Shedding>& sheddings = works.carriers.reported.sheddings;
+  works.carriers.answer = [&](const Carriers::Called& call) {
+    const bool is_starved = call.program.role == attachment::Role::source && sheddings.size() % 2 == 0;
+    return Carriers::Answer{.after_us = is_starved ? 3 * kPeriod : 0};
+  };
+  const auto run_with = [&](carrier::Crowding crowding, Micros duration) {
+    works.carriers.core_at(kEdge1).obey(crowding, works.rig.now());
+    works.rig.run(duration);
+  };
+  run_with(carrier::Crowding::tight, kSecond);
+  EXPECT_THAT(sheddings, IsEmpty());
+  run_with(carrier::Crowding::full, 200 * kMillisecond);
+  works.carriers.heard.clear();
+  run_with(carrier::Crowding::tight, 5 * kSecond);
+  EXPECT_THAT(sheddings, ElementsAre(testing::FieldsAre("low", true)));
+  EXPECT_THAT(works.misses("high"), IsEmpty());
+
+  // A trial ends as soon as the cores are full again, before any frame is lost.
+  works.carriers.answer = [](const Carriers::Called& /*call*/) { return Carriers::Answer{}; };
+  for (int left = 100; left > 0 && sheddings.size() < 2; --left) run_with(carrier::Crowding::none, kPeriod);
+  run_with(carrier::Crowding::full, kPeriod);
+  EXPECT_THAT(sheddings, ElementsAre(testing::_, testing::FieldsAre("low", false), testing::FieldsAre("low", true)));
+}
+
 TEST(Shedding, MissedBookingsShedNobodyUntilAFrameIsLost) {
   for (const bool loses_one : {false, true}) {
     carrier::Report report;

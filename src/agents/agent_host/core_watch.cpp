@@ -18,6 +18,9 @@ constexpr Micros kLookEvery = 200 * kMillisecond;
 constexpr double kLeastOwnShare = 0.4;
 constexpr double kIdleWhenFull = 0.04;
 constexpr double kIdleWhenTight = 0.15;
+// With so much a program takes three times its declared time, even if the cores are idle between its turns.
+constexpr double kOwnWhenFull = 0.72;
+constexpr double kOwnWhenTight = 0.66;
 
 // Of those cores, since the machine's start.
 std::optional<Micros> idle_time(const cpu_set_t& cores) {
@@ -36,12 +39,14 @@ std::optional<Micros> idle_time(const cpu_set_t& cores) {
   return sum_us;
 }
 
-}  // namespace
-
-carrier::Crowding CoreWatch::crowding_of(double own, double idle) {
-  if (own < kLeastOwnShare || idle >= kIdleWhenTight) return carrier::Crowding::none;
-  return idle < kIdleWhenFull ? carrier::Crowding::full : carrier::Crowding::tight;
+// Both are shares of the agent's cores.
+carrier::Crowding crowding_of(double own, double idle) {
+  if (own < kLeastOwnShare) return carrier::Crowding::none;
+  if (idle < kIdleWhenFull || own > kOwnWhenFull) return carrier::Crowding::full;
+  return idle < kIdleWhenTight || own > kOwnWhenTight ? carrier::Crowding::tight : carrier::Crowding::none;
 }
+
+}  // namespace
 
 carrier::Crowding CoreWatch::look(Micros now) {
   cpu_set_t cores;

@@ -17,9 +17,6 @@ class CoreWatch {
   // Of the last fifth of a second. It may read a file, so it is not for the carrier's thread.
   carrier::Crowding look(Micros now);
 
-  // `own` and `idle` are shares of the agent's cores.
-  static carrier::Crowding crowding_of(double own, double idle);
-
  private:
   const KeepAwake& spinner_;
   Micros looked_ = -kNever;

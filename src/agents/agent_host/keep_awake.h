@@ -40,7 +40,7 @@ class KeepAwake {
   std::atomic<int> core_ = -1;
   std::atomic<bool> is_resting_ = false;  // the spinner waits for the bell
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<clockid_t> clock_ = 0;      // the spinner's
+  std::atomic<clockid_t> clock_ = 0;  // the spinner's
   Descriptor bell_;
   std::thread spinner_;  // started at the first call
 };
