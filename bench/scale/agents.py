@@ -235,16 +235,31 @@ class Steps:
             site.replay({"at_ms": 0, "op": "put", "chain": chain["spec"] | {"id": chain["id"]}} for chain in revoked)
         return marks | site.summary()
 
-    def grow(self) -> Json:
-        """Adds one device to the plant, beside a random one and with the same hosts."""
+    def grow(self, kind: str = "device") -> Json:
+        """Adds one device or `edge` node to the plant, beside a random one and with the same hosts."""
         plant, name = self.site.plant, f"extra-{self.dice.randrange(10 ** 6)}"
-        model = self.dice.choice([node for node in plant["nodes"] if node["kind"] == "device"])
+        model = self.dice.choice([node for node in plant["nodes"] if node["kind"] == kind])
         cable = next(link for link in plant["links"] if model["id"] in (link["a"], link["b"]))
         plant["nodes"].append(model | {"id": name})
         plant["links"].append(cable | {"id": name + "-link", "a" if cable["a"] == model["id"] else "b": name})
-        (self.site.folder / "grown.json").write_text(json.dumps(plant))
+        return self._set_plant()
+
+    def shrink(self) -> Json:
+        """Removes the node that `grow` has added last."""
+        self.site.plant["nodes"].pop()
+        self.site.plant["links"].pop()
+        return self._set_plant()
+
+    def alter(self) -> Json:
+        """Gives a random edge node one more lane."""
+        node = self.dice.choice([node for node in self.site.plant["nodes"] if node["kind"] == "edge"])
+        node["lanes"] = node.get("lanes", 1) + 1
+        return self._set_plant()
+
+    def _set_plant(self) -> Json:
+        (self.site.folder / "changed.json").write_text(json.dumps(self.site.plant))
         tables = sum(self.site.swarm.column(TABLES))
-        result = self.command("plant", "-f", self.site.folder / "grown.json")
+        result = self.command("plant", "-f", self.site.folder / "changed.json")
         return {"tables_sent": sum(self.site.swarm.column(TABLES)) - tables} | result
 
     def command(self, *words: Any) -> Json:

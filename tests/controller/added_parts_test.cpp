@@ -1,7 +1,8 @@
-// A change that only adds to the plant spares most of the work. Each test holds what is spared against doing it all.
+// A change of a few parts of the plant spares most of the work. Each test holds what is spared against doing it all.
 
 #include <gmock/gmock.h>
 
+#include "admission/booking.h"
 #include "admission/plant_change.h"
 #include "base/codec.h"
 #include "feed/agent_view.h"
@@ -9,8 +10,10 @@
 #include "health/passive_plants.h"
 #include "health/ways_in_use.h"
 #include "job_pool/mirror.h"
+#include "ledger/requests/plant_check.h"
 #include "model/hosted.h"
 #include "model/levels.h"
+#include "model/plant_change.h"
 #include "support/small_plant.h"
 
 namespace hollowmere::controller {
@@ -48,6 +51,29 @@ class GrowingPlant {
     return ledger.plant_change();
   }
 
+  // It may well break grants.
+  PlantPtr with_something_altered() {
+    Layout next = ledger.plant().layout();
+    Link& link = next.links[draw_() % next.links.size()];
+    Node& node = next.nodes[draw_() % next.nodes.size()];
+    const std::uint32_t kind = draw_() % 8;
+    if (kind == 0) link.mbps *= 2;
+    if (kind == 1) link.delay_us += 1 + draw_() % 20;
+    if (kind == 2) link.other_bytes = 1'000 + draw_() % 3'000;
+    if (kind == 3) link.slot_bytes = 300 + draw_() % 15'000;
+    if (kind == 4 && node.passive) node.buffer_bytes = 4'000 << draw_() % 8;
+    if (kind == 4 && !node.passive) node.send_window_us = 100 + draw_() % 300;
+    if (kind == 5 && node.kind == NodeKind::edge) node.lanes = 1 + draw_() % 3;
+    if (kind == 5) std::ranges::reverse(node.hosts);
+    if (kind == 6) next.timing.clock_error_us = draw_() % 2;
+    if (kind == 7 && node.kind == NodeKind::device) {
+      node.removed = true;
+      for (const Plant::Port& port : ledger.plant().ports(&node - next.nodes.data()))
+        next.links[port.link].removed = true;
+    }
+    return std::make_shared<const Plant>(std::move(next));
+  }
+
   std::optional<Spec> any_chain() {
     const std::optional<NodeIndex> source = any(NodeKind::device);
     const std::optional<NodeIndex> sink = any(NodeKind::device);
@@ -63,7 +89,7 @@ class GrowingPlant {
   std::optional<NodeIndex> any(NodeKind kind) {
     std::vector<NodeIndex> nodes;
     for (NodeIndex node = 0; node < ledger.plant().nodes().size(); ++node) {
-      if (ledger.plant().nodes()[node].kind == kind) nodes.push_back(node);
+      if (ledger.plant().nodes()[node].kind == kind && ledger.plant().has_part(node_part(node))) nodes.push_back(node);
     }
     return nodes.empty() ? std::nullopt : std::optional(nodes[draw_() % nodes.size()]);
   }
@@ -104,7 +130,7 @@ TEST(AddedParts, N715APlannerAndALedgerThatGoOnAreAsIfTheyHadBeenLoadedAnew) {
       const PlantChangePtr change = plant.add_something();
       if (!change) continue;
       ASSERT_TRUE(change->only_adds) << seed;
-      planner.extend_plant(change->next);
+      planner.set_plant(change->next);
       job_pool::follow_health(planner, ledger.tables());
       const std::optional<Spec> spec = plant.any_chain();
       if (!spec) continue;
@@ -126,6 +152,58 @@ TEST(AddedParts, N715APlannerAndALedgerThatGoOnAreAsIfTheyHadBeenLoadedAnew) {
     }
   }
   EXPECT_GT(admitted, 100);
+}
+
+void expect_the_same_bookings(const Plant& plant, const Occupancy& one, const Occupancy& other) {
+  for (ResourceIndex port = 0; port < plant.resource_bound(); ++port) {
+    const auto state_of = [&](const Occupancy& booked) {
+      const Queues::Fill fill = booked.levels().queues().fill(port);
+      return std::tuple(booked.levels().level(port, QueueClass::large), fill.rate, fill.stay_us.large,
+                        fill.switch_memory_bytes, fill.keep_alives);
+    };
+    ASSERT_EQ(state_of(one), state_of(other)) << port;
+  }
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node)
+    ASSERT_EQ(one.agent_loads().bits_at(node), other.agent_loads().bits_at(node)) << node;
+}
+
+TEST(AlteredParts, N715APlannerAndALedgerThatGoOnAreAsIfTheyHadBeenLoadedAnew) {
+  int rebooked = 0;
+  int refused = 0;
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    GrowingPlant plant(seed);
+    ledger::Ledger& ledger = plant.ledger;
+    for (int step = 0; step < 6; ++step) plant.add_something();
+    planner::Planner planner = job_pool::planner_for(ledger.tables());
+    for (int step = 0; step < 40; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      const PlantPtr next = plant.with_something_altered();
+      const Rebooking rebooking(ledger.plant(), *next);
+      const bool breaks = !ledger::chains_broken_by(next, ledger.tables(), false).empty();
+      const ledger::SetPlant set{edit_between(ledger.plant(), *next), ledger.tables().plant_version};
+      ASSERT_EQ(ledger.apply({set}).refusal.has_value(), breaks);
+      refused += breaks ? 1 : 0;
+      for (const GrantPtr& grant : ledger.occupancy().all_booked()) rebooked += !breaks && rebooking.concerns(*grant);
+      planner.set_plant(ledger.tables().plant);
+      job_pool::follow_health(planner, ledger.tables());
+      job_pool::follow(planner, ledger.take_changes());
+      expect_the_same_bookings(ledger.plant(), ledger.occupancy(), ledger::Ledger(ledger.frozen_tables()).occupancy());
+
+      std::optional<Spec> spec = plant.any_chain();
+      if (!spec) continue;
+      spec->attached = step % 2 == 0;
+      if (spec->attached) spec->stages.front().program = "model";
+      const auto grants = admission::try_plan(planner, *spec);
+      planner::Planner anew = job_pool::planner_for(ledger.tables());
+      ASSERT_EQ(encode(grants), encode(admission::try_plan(anew, *spec)));
+      if (grants.empty()) continue;
+      const ledger::Put put{.spec = hollowmere::testing::share(*spec), .grants = grants};
+      ASSERT_FALSE(ledger.apply({ledger::Decide{{put}, false, {}, ledger.tables().plant_version}}).refusal);
+      job_pool::follow(planner, ledger.take_changes());
+    }
+  }
+  EXPECT_GT(rebooked, 500);
+  EXPECT_GT(refused, 50);
 }
 
 TEST(AddedParts, N715TheJudgeKnowsTheSameWaysAsIfItHadBegunAnew) {

@@ -61,12 +61,12 @@ class Pools : public ::testing::Test {
 };
 
 // N1518. A planner holds its plant, which shows whether the worker has made one.
-TEST_F(Pools, AWorkerSkipsTheLedgerOfAPlantThatHasBeenReplaced) {
+TEST_F(Pools, AWorkerSkipsALedgerThatHasBeenReplaced) {
   admit("a", grant_on(kEdgeA));
   pool.submit({.lane = Lane::repair, .done = [](const Hold& /*hold*/) {}, .thread = 0});
   pool.on_parts(std::array{node_part(kEdgeB)});
   const std::vector<Task> outdated = pool.take_tasks(now).front();
-  pool.on_new_plant();
+  pool.on_new_ledger(ledger);
   const auto holders = ledger.tables().plant.use_count();
   Worker worker(0);
   for (const Task& task : outdated) worker.run(task);

@@ -33,7 +33,7 @@ class Leader final : public CommandLog {
     Outcome outcome = ledger_.apply(command);
     watched_.set_plant(ledger_.tables().plant);
     follow();
-    if (std::holds_alternative<SetPlant>(command.action)) pool_.on_new_plant(ledger_.plant_change().get());
+    if (std::holds_alternative<SetPlant>(command.action)) pool_.on_new_plant();
     const std::vector<PartIndex> parts = parts_changed_by(command, ledger_.plant());
     pool_.on_parts(parts);
     service_.on_parts(ledger_, parts, now);

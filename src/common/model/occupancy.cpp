@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <algorithm>
+#include <bit>
 #include <iterator>
 #include <numeric>
 #include <utility>
@@ -9,6 +10,7 @@
 #include "base/check.h"
 #include "base/growth.h"
 #include "model/levels.h"
+#include "model/plant_change.h"
 
 namespace hollowmere {
 namespace {
@@ -57,7 +59,7 @@ std::vector<std::int32_t> calls_by(std::span<const GrantPtr> chain, const Timing
 
 }  // namespace
 
-Occupancy::Occupancy(PlantPtr plant) { set_plant(std::move(plant)); }
+Occupancy::Occupancy(PlantPtr plant) : levels_(std::make_unique<Levels>(*plant)) { extend_plant(std::move(plant)); }
 
 Occupancy::~Occupancy() = default;
 Occupancy::Occupancy(Occupancy&&) noexcept = default;
@@ -73,16 +75,35 @@ void Occupancy::extend_plant(PlantPtr plant) {
   if (levels_in_use_) levels_in_use_->levels.extend_plant(*plant_);
 }
 
+// The chains that it concerns leave the ports and the agents in the old plant, and come back in the new one.
 void Occupancy::set_plant(PlantPtr plant) {
-  levels_ = std::make_unique<Levels>(*plant);
-  levels_in_use_.reset();
-  extend_plant(std::move(plant));
-  agent_loads_ = {};
+  if (plant == plant_) return;
+  const Rebooking rebooking(*plant_, *plant);
+  if (!rebooking.concerns_any()) return extend_plant(std::move(plant));
+  std::vector<ChainKey> chains;
   for (const auto& [chain, booked] : by_chain_) {
-    agent_loads_.add(*plant_, pointers_to(booked), 1);
-    if (plant_->has_segments()) levels_->set(chain, flows_of(*plant_, pointers_to(booked)));
+    if (std::ranges::any_of(booked, [&](const GrantPtr& grant) { return rebooking.concerns(*grant); }))
+      chains.push_back(chain);
   }
-  levels_->settle();
+  absl::InlinedVector<Levels*, 2> all_levels{levels_.get()};
+  if (levels_in_use_) {
+    all_levels.push_back(&levels_in_use_->levels);
+    for (const auto& room : std::exchange(levels_in_use_->freed, {}))
+      levels_in_use_->levels.set(std::bit_cast<ChainKey>(room.get()), {});
+  }
+  const auto add_all = [&](std::int32_t sign) {
+    for (const ChainKey chain : chains) {
+      const auto grants = pointers_to(booked_for(chain));
+      agent_loads_.add(*plant_, grants, sign);
+      const std::vector<Flow> flows =
+          sign > 0 && plant_->has_segments() ? flows_of(*plant_, grants) : std::vector<Flow>();
+      for (Levels* levels : all_levels) levels->set(chain, flows);
+    }
+    for (Levels* levels : all_levels) levels->settle();
+  };
+  add_all(-1);
+  extend_plant(std::move(plant));
+  add_all(1);
 }
 
 LevelsInUse& Occupancy::levels_in_use() {

@@ -155,4 +155,37 @@ std::vector<PartIndex> devices_changing_homes(const Plant& present, const Plant&
   return devices;
 }
 
+Rebooking::Rebooking(const Plant& present, const Plant& next) {
+  const Layout& before = present.layout();
+  const Layout& after = next.layout();
+  if (before.timing != after.timing || before.packets != after.packets ||
+      present.has_segments() != next.has_segments()) {
+    concerns_any_ = true;
+    return;
+  }
+  const auto is_as_it_was = [&](NodeIndex node) {
+    return node < after.nodes.size() && !differs(before, before.nodes[node], after, after.nodes[node]);
+  };
+  const auto keep = [&](ResourceIndex resource, bool is_kept) {
+    is_kept_[resource] = is_kept;
+    concerns_any_ |= !is_kept;
+  };
+  is_kept_.resize(present.resource_bound());
+  for (NodeIndex node = 0; node < before.nodes.size(); ++node) {
+    const NodeIndex home = present.home(node);
+    keep(node_resource(node), is_as_it_was(node) && next.home(node) == home && (home == node || is_as_it_was(home)));
+  }
+  for (LinkIndex index = 0; index < before.links.size(); ++index) {
+    const Link& link = before.links[index];
+    const bool is_kept = index < after.links.size() && !differs(before, link, after, after.links[index]) &&
+                         is_kept_[node_resource(link.a)] && is_kept_[node_resource(link.b)];
+    for (const bool backwards : {false, true}) keep(link_resource(index, backwards), is_kept);
+  }
+}
+
+bool Rebooking::concerns(const Grant& grant) const {
+  return std::ranges::any_of(
+      grant.hops, [&](const Hop& hop) { return hop.resource >= is_kept_.size() || !is_kept_[hop.resource]; });
+}
+
 }  // namespace hollowmere

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "model/grant.h"
 #include "model/plant.h"
 
 namespace hollowmere {
@@ -34,5 +35,19 @@ std::optional<LinkIndex> trunk_with_other_trees(const Plant& present, const Layo
 std::vector<PartIndex> altered_parts(const Plant& present, const Plant& next);
 // Those with another Plant::home. An added link is enough for that.
 std::vector<PartIndex> devices_changing_homes(const Plant& present, const Plant& next);
+
+// Tells which grants may book something else in another plant with the same indices, or have other limits there. What a
+// grant books follows from the plant's settings, its hops' links, and the nodes at their ends with their homes.
+class Rebooking {
+ public:
+  Rebooking(const Plant& present, const Plant& next);
+
+  [[nodiscard]] bool concerns_any() const { return concerns_any_; }
+  [[nodiscard]] bool concerns(const Grant& grant) const;
+
+ private:
+  std::vector<bool> is_kept_;  // by resource
+  bool concerns_any_ = false;
+};
 
 }  // namespace hollowmere

@@ -7,6 +7,7 @@
 namespace hollowmere::job_pool {
 namespace {
 
+constexpr std::array kLanes{Lane::repair, Lane::admission, Lane::background};
 constexpr std::size_t kBackgroundThreads = 4;
 // Jobs above this size leave one background thread to smaller ones.
 constexpr std::size_t kLongJob = 256;
@@ -173,29 +174,42 @@ void Pool::on_new_ledger(ledger::Ledger& ledger) {
   grants_ = 0;
   ledger.tables().chains.for_each([&](const ChainPtr& chain) { grants_ += chain ? chain->grants.size() : 0; });
   for (Grants& grants : held_) grants.clear();
-  on_new_plant();
+  load_anew();
 }
 
-void Pool::on_new_plant(const PlantChange* change) {
+void Pool::on_new_plant() {
+  if (widths() != width_) return load_anew();
+  abandon_jobs();
+  for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
+    if (threads_[worker].loaded) give(worker, task::SetPlant{view()});
+  }
+}
+
+void Pool::abandon_jobs() {
   view_ = nullptr;
   for (const auto& [id, running] : running_) running.job.progress->abandoned = true;
   for (const Waiting& waiting : waiting_) waiting.job.progress->abandoned = true;
-  if (change != nullptr && change->only_adds) {
-    for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
-      if (threads_[worker].loaded) give(worker, task::ExtendPlant{view()});
-    }
-    return;
+}
+
+Pool::Widths Pool::widths() const {
+  const std::size_t fit = planners_that_fit(ledger_->plant());
+  Widths widths{};
+  for (const Lane lane : kLanes) {
+    const std::size_t threads = std::ranges::count(threads_, lane, &Thread::lane);
+    widths[static_cast<std::size_t>(lane)] = std::clamp<std::size_t>(fit, lane == Lane::background ? 2 : 1, threads);
   }
+  return widths;
+}
+
+void Pool::load_anew() {
+  abandon_jobs();
   ++generation_;
   updates_.clear();
   std::exchange(loading_, std::make_shared<Progress>())->abandoned = true;
-  for (const Lane lane : {Lane::repair, Lane::admission, Lane::background}) {
-    const std::size_t threads = std::ranges::count(threads_, lane, &Thread::lane);
-    const std::size_t least = lane == Lane::background ? 2 : 1;
-    const std::size_t width = std::clamp(planners_that_fit(ledger_->plant()), least, threads);
-    width_[static_cast<std::size_t>(lane)] = width;
-    for (std::size_t thread = 0; thread < threads; ++thread)
-      lane != Lane::background&& thread < width ? load(first_of(lane) + thread) : unload(first_of(lane) + thread);
+  width_ = widths();
+  for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
+    const Lane lane = threads_[worker].lane;
+    lane != Lane::background&& worker - first_of(lane) < width(lane) ? load(worker) : unload(worker);
   }
 }
 

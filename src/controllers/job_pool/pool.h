@@ -77,8 +77,8 @@ class Pool {
   void set_leading(bool is_leading) { is_leading_ = is_leading; }
   // The ledger must live until the next call. Earlier holds lapse.
   void on_new_ledger(ledger::Ledger& ledger);
-  // The planners are loaded anew, unless the change only adds.
-  void on_new_plant(const PlantChange* change = nullptr);
+  // Abandons all jobs. The planners keep their bookings, unless the lanes get other widths.
+  void on_new_plant();
   void on_changes(std::span<const ledger::StatusChange> changes);
   // Their health or mode may have changed.
   void on_parts(std::span<const PartIndex> parts);
@@ -107,6 +107,11 @@ class Pool {
     std::uint64_t generation = 0;
   };
 
+  using Widths = std::array<std::size_t, 3>;  // by lane
+
+  [[nodiscard]] Widths widths() const;
+  void abandon_jobs();
+  void load_anew();
   Hold hold(Grants grants, std::optional<WorkerIndex> planned_by, bool is_plan);
   // Returns whether the ledger has just booked them all.
   bool release(const Grants& grants);
@@ -124,14 +129,14 @@ class Pool {
   ledger::Ledger* ledger_ = nullptr;
   ledger::View view_;                                   // of the ledger as it is now, if one has been taken
   AttachedProgramsPtr programs_;                        // as the workers were last told
-  std::uint64_t generation_ = 0;                        // counts new ledgers and plants
+  std::uint64_t generation_ = 0;                        // counts how often all planners were loaded anew
   ProgressPtr loading_ = std::make_shared<Progress>();  // of this generation's planners
   bool is_leading_ = false;
   std::size_t grants_ = 0;
   Micros now_ = 0;
   Micros second_began_ = 0;
   std::size_t updates_this_second_ = 0;
-  std::array<std::size_t, 3> width_{};
+  Widths width_{};
   std::vector<Thread> threads_;
   std::vector<std::vector<Task>> tasks_;
   std::vector<Update> updates_;  // not yet among the tasks

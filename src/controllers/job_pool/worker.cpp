@@ -24,8 +24,8 @@ std::optional<Finished> Worker::take(Task& task) {
   std::optional<Finished> finished;
   std::visit(
       Overloaded{[&](const task::Load& view) { load(view); }, [&](const task::Updates& updates) { catch_up(*updates); },
-                 [&](const task::ExtendPlant& next) {
-                   planner_->extend_plant(next.view->plant);
+                 [&](const task::SetPlant& next) {
+                   planner_->set_plant(next.view->plant);
                    follow_health(*planner_, *next.view);
                  },
                  [&](const task::SetOpen& set) {

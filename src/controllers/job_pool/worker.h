@@ -26,7 +26,7 @@ struct Load {
 };
 
 // Keeps what is booked, and goes on in the view's plant.
-struct ExtendPlant {
+struct SetPlant {
   ledger::View view;
 };
 
@@ -48,7 +48,7 @@ struct Run {
 
 }  // namespace task
 
-using Task = std::variant<task::Load, task::ExtendPlant, task::Updates, task::SetOpen, task::Run>;
+using Task = std::variant<task::Load, task::SetPlant, task::Updates, task::SetOpen, task::Run>;
 
 struct Finished {
   enum class Ending : std::uint8_t {

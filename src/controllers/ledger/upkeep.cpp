@@ -140,7 +140,7 @@ Outcome Ledger::run(const SetPlant& set) {
                 .refusal = make_refusal(Reason::stale_revision, "the plant or its grants changed meanwhile")};
   if (set.plant_version != tables_.plant_version) return stale;
   const PlantChangePtr change = change_by(set.edit, plant());
-  if (breaks_a_chain(*change, tables_, set.may_interrupt, set.proven_at)) return stale;
+  if (breaks_a_chain(*change, tables_, occupancy_, set.may_interrupt, set.proven_at)) return stale;
   const Revision last_in_previous = tables_.revision;
   const std::vector<PartIndex>& altered = change->altered;
   const PlantPtr previous = tables_.plant;

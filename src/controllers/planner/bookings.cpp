@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/sorted.h"
 #include "model/frames.h"
 #include "model/levels.h"
 #include "model/sharing.h"
@@ -56,14 +57,15 @@ bool is_independent(const Grant& grant, std::span<const GrantPtr> chain, std::si
 
 }  // namespace
 
-Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
+Bookings::Bookings(const Topology& topology, Occupancy booked)
     : topology_(topology),
-      occupancy_(plant),
-      slots_(plant->timing().slots()),
-      cycle_(plant->timing().cycle_us / plant->timing().slot_us),
+      occupancy_(std::move(booked)),
+      slots_(topology.plant().timing().slots()),
+      cycle_(topology.plant().timing().cycle_us / topology.plant().timing().slot_us),
       edges_(topology.edge_count()),
       versions_(edges_.size(), 1),
       districts_(topology.district_count(), {.price = price_at(0)}) {
+  const PlantPtr& plant = topology.shared_plant();
   occupancy_.skip_rechecks();
   number_links(*plant);
   for (NodeIndex node = 0; node < plant->nodes().size(); ++node) {
@@ -76,6 +78,13 @@ Bookings::Bookings(const PlantPtr& plant, const Topology& topology)
     ++districts_[topology.district_of(node)].empty_nodes;
     lane_slots_ += capacity;
   }
+  is_put_off_ = true;
+  for (ChainKey last = kNoChain; const GrantPtr& grant : occupancy_.all_booked()) {
+    if (std::exchange(last, grant->chain) != grant->chain) meter(booked_for(grant->chain), 1);
+    count(*grant, 1);
+  }
+  sort_and_drop_repeats(unmetered_ports_);
+  settle();
 }
 
 void Bookings::extend_plant(const PlantPtr& plant) {
@@ -136,8 +145,9 @@ void Bookings::settle() {
 }
 
 void Bookings::meter_ports() {
-  for (const ResourceIndex port : unmetered_ports_)
-    meter_link(port, levels().queues().fill(port).rate * slots_ - meters_[port].load);
+  for (const ResourceIndex port : unmetered_ports_) {
+    if (meters_[port].capacity > 0) meter_link(port, levels().queues().fill(port).rate * slots_ - meters_[port].load);
+  }
   unmetered_ports_.clear();
 }
 

@@ -41,8 +41,9 @@ class Bookings {
     Gaps gaps;
   };
 
-  // The topology must outlive this.
-  Bookings(const PlantPtr& plant, const Topology& topology);
+  // The topology must outlive this, and have the plant of what is booked.
+  Bookings(const Topology& topology, Occupancy booked);
+  [[nodiscard]] Occupancy take_occupancy() && { return std::move(occupancy_); }
 
   // After the topology has been replaced by that of a plant which only adds, and has the same districts.
   void extend_plant(const PlantPtr& plant);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "analysis/proof.h"
+#include "model/plant_change.h"
 #include "model/walk.h"
 
 namespace hollowmere::planner {
@@ -29,19 +30,17 @@ constexpr std::int64_t kEffortForOneMoreTry = 100'000;
 
 std::unique_ptr<GrantSearch::Ground> GrantSearch::ground_for(const PlantPtr& plant, std::unique_ptr<Ground> earlier) {
   Topology topology(plant);
-  if (earlier && topology.has_districts_of(earlier->topology)) {
+  if (!earlier) return std::make_unique<Ground>(std::move(topology), Occupancy(plant));
+  earlier->bookings.settle();
+  if (topology.has_districts_of(earlier->topology) && !Rebooking(earlier->topology.plant(), *plant).concerns_any()) {
     earlier->topology = std::move(topology);
     earlier->bookings.extend_plant(plant);
     return earlier;
   }
-  // Compute is priced by district, so with other districts all of it is metered again.
-  const std::vector<GrantPtr> booked = earlier ? earlier->bookings.occupancy().all_booked() : std::vector<GrantPtr>();
-  earlier.reset();
-  auto ground = std::make_unique<Ground>(plant, std::move(topology));
-  ground->bookings.put_off();
-  for (const GrantPtr& grant : booked) ground->bookings.book(grant);
-  ground->bookings.settle();
-  return ground;
+  // Compute is priced by district, so all of it is metered again. That is little beside booking it.
+  Occupancy booked = std::move(earlier->bookings).take_occupancy();
+  booked.set_plant(plant);
+  return std::make_unique<Ground>(std::move(topology), std::move(booked));
 }
 
 GrantSearch::GrantSearch(const PlantPtr& plant, GrantSearch* earlier)

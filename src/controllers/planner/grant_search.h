@@ -36,7 +36,7 @@ struct Pass {
 // pass of the earlier ones.
 class GrantSearch {
  public:
-  // It takes over the grants of an earlier one, as in Planner::extend_plant. That is then of no further use.
+  // It takes over the grants of an earlier one, as in Planner::set_plant. That is then of no further use.
   explicit GrantSearch(const PlantPtr& plant, GrantSearch* earlier = nullptr);
   GrantSearch(const GrantSearch&) = delete;
   GrantSearch& operator=(const GrantSearch&) = delete;
@@ -98,7 +98,7 @@ class GrantSearch {
 
   // What can pass from one search to the next.
   struct Ground {
-    Ground(const PlantPtr& plant, Topology made) : topology(std::move(made)), bookings(plant, topology) {}
+    Ground(Topology made, Occupancy booked) : topology(std::move(made)), bookings(topology, std::move(booked)) {}
 
     Topology topology;
     Bookings bookings;

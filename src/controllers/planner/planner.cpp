@@ -519,7 +519,7 @@ Planner::Image Planner::image() const {
   return image;
 }
 
-void Planner::extend_plant(const PlantPtr& plant) { impl_ = std::make_unique<Impl>(plant, &impl_->search()); }
+void Planner::set_plant(const PlantPtr& plant) { impl_ = std::make_unique<Impl>(plant, &impl_->search()); }
 
 bool Planner::book(const GrantPtr& grant) {
   const bool fits = search().bookings().book(grant);

@@ -75,8 +75,8 @@ class Planner {
   Planner(Planner&&) noexcept;
   Planner& operator=(Planner&&) noexcept;
 
-  // Goes on in a plant that only adds to its own (PlantChange::only_adds). The grants stay, and all is open again.
-  void extend_plant(const PlantPtr& plant);
+  // Goes on in a plant that keeps the indices of its own. The grants stay, and all is open again.
+  void set_plant(const PlantPtr& plant);
 
   [[nodiscard]] Image image() const;
 

@@ -12,6 +12,7 @@
 #include "model/graph.h"
 #include "model/hosted.h"
 #include "model/occupancy.h"
+#include "model/plant_change.h"
 #include "model/protection.h"
 #include "model/routed_way.h"
 #include "model/ways.h"
@@ -246,13 +247,26 @@ std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& ta
   return broken;
 }
 
-bool breaks_a_chain(const PlantChange& change, const Tables& tables, bool may_interrupt, Revision proven_at) {
-  if (!change.only_adds) return !chains_broken_by(change.next, tables, may_interrupt, proven_at).empty();
+bool breaks_a_chain(const PlantChange& change, const Tables& tables, Occupancy& booked, bool may_interrupt,
+                    Revision proven_at) {
   bool breaks = false;
+  bool has_old_room = false;
   tables.chains.for_each([&](const ChainPtr& chain) {
     breaks |= chain && chain->revision > proven_at && harm_to_chain(tables, *change.next, *chain, may_interrupt);
+    has_old_room |= chain && chain->old_room;
   });
-  return breaks;
+  if (breaks || change.only_adds) return breaks;
+  if (!has_old_room) {
+    const Rebooking rebooking(*tables.plant, *change.next);
+    const auto fits = [&](const GrantPtr& grant) {
+      return !rebooking.concerns(*grant) || !booked.overbooking_of(*grant);
+    };
+    booked.set_plant(change.next);
+    if (std::ranges::all_of(booked.all_booked(), fits)) return false;
+    booked.set_plant(tables.plant);
+  }
+  // Around a loop, these levels may be higher than those of a ledger that is loaded anew.
+  return !chains_broken_by(change.next, tables, may_interrupt, proven_at).empty();
 }
 
 }  // namespace hollowmere::ledger

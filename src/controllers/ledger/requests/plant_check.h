@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ledger/tables.h"
+#include "model/occupancy.h"
 
 namespace hollowmere::ledger {
 
@@ -42,7 +43,9 @@ struct BrokenChain {
 // whole ledger as loading does. The statuses up to `proven_at` are known to pass harm_to_chain.
 std::vector<BrokenChain> chains_broken_by(const PlantPtr& next, const Tables& tables, bool may_interrupt,
                                           std::optional<Revision> proven_at = std::nullopt);
-// Whether there is any. For a change that only adds, it books nothing.
-bool breaks_a_chain(const PlantChange& change, const Tables& tables, bool may_interrupt, Revision proven_at);
+// Whether there is any. `booked` has the tables' grants, and mostly only those that the change concerns are booked
+// again. If none breaks, it may be left in the next plant.
+bool breaks_a_chain(const PlantChange& change, const Tables& tables, Occupancy& booked, bool may_interrupt,
+                    Revision proven_at);
 
 }  // namespace hollowmere::ledger
