@@ -41,14 +41,10 @@ std::set<std::string> interrupting_a_state(client::Client& client, const Plant& 
 
 // A call for each id takes several times as long as one for a list.
 std::vector<json::value> statuses_of(client::Client& client, const std::vector<std::string>& ids, json::array known) {
-  absl::flat_hash_map<std::string, json::value*> by_id;
-  for (json::value& status : known) by_id.emplace(text_of(status, "id"), &status);
-  std::vector<json::value> statuses;
+  std::vector<json::value> statuses = client::pick_statuses(std::move(known), ids);
   std::vector<std::string> others;
-  for (const std::string& id : ids) {
-    const auto found = by_id.extract(id);
-    statuses.push_back(found ? std::move(*found.mapped()) : json::value());
-    if (!found) others.push_back(id);
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (statuses[index].is_null()) others.push_back(ids[index]);
   }
   std::vector<json::value> fetched = client::fetch_statuses(client, others);
   auto next = fetched.begin();

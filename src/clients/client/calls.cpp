@@ -1,5 +1,6 @@
 #include "client/calls.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <boost/json/monotonic_resource.hpp>
@@ -22,6 +23,14 @@ json::object error_in(const Response& response) {
   if (field_of(body, "reason").is_string() && field_of(body, "message").is_string()) return body.as_object();
   return {{"reason", "unexpected_reply"},
           {"message", fmt::format("HTTP status {} from something that is not a controller", response.status)}};
+}
+
+// Nothing if the ledger has so many other chains that a call for each id is quicker.
+std::optional<std::vector<json::value>> statuses_from_a_list(Client& client, std::span<const std::string> ids) {
+  const std::string all = "/v1/chains?state=admitted,running,displaced,revoked,retired";
+  if (integer_of(get(client, all + "&limit=1"), "total") > std::ssize(ids) * 3 / 2) return std::nullopt;
+  json::value list = get(client, all);
+  return pick_statuses(std::move(list.at("chains").as_array()), ids);
 }
 
 }  // namespace
@@ -139,8 +148,30 @@ Request changeover_for(std::span<const Event> events, const Plant& plant) {
   return {"POST", "/v1/changeovers", write_changeover({std::move(changes)}, plant)};
 }
 
+std::vector<json::value> pick_statuses(json::array statuses, std::span<const std::string> ids) {
+  absl::flat_hash_map<std::string, json::value*> by_id;
+  for (json::value& status : statuses) by_id.emplace(text_of(status, "id"), &status);
+  absl::flat_hash_map<std::string_view, std::size_t> times_left;
+  for (const std::string& id : ids) ++times_left[id];
+  std::vector<json::value> picked;
+  picked.reserve(ids.size());
+  for (const std::string& id : ids) {
+    const auto found = by_id.find(id);
+    if (found == by_id.end()) {
+      picked.emplace_back();
+    } else {
+      picked.push_back(--times_left[id] > 0 ? json::value(*found->second) : std::move(*found->second));
+    }
+  }
+  return picked;
+}
+
 std::vector<json::value> fetch_statuses(Client& client, std::span<const std::string> ids, const std::string& query) {
   constexpr std::size_t kAtOnce = 64;
+  constexpr std::size_t kWorthAList = 1'000;
+  if (ids.size() >= kWorthAList && query.empty()) {
+    if (auto listed = statuses_from_a_list(client, ids)) return std::move(*listed);
+  }
   std::vector<json::value> statuses(ids.size());
   std::size_t open = 0;
   std::optional<Response> failure;

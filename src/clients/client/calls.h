@@ -43,6 +43,8 @@ PlantPtr fetch_plant_with_removed(Client& client);
 // The same, as the API gives it.
 boost::json::value get_plant_with_removed(Client& client);
 std::vector<Delivery> deliveries_in(const Response& response);
+// One for each id: its status among those, or null.
+std::vector<boost::json::value> pick_statuses(boost::json::array statuses, std::span<const std::string> ids);
 // Null for an id that is unknown.
 std::vector<boost::json::value> fetch_statuses(Client& client, std::span<const std::string> ids,
                                                const std::string& query = {});
