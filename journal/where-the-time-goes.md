@@ -348,3 +348,9 @@ In the second run the agents never all connected. At its end 5,617 of 75,000 cha
 2. **Run whole agents on separate machines,** and profile a loaded one. Only that can show the campus with attached chains.
 3. **Find what the revoked chains lack.** `schedule` has no clock and revokes more, so time is probably no longer the cause.
 4. **Spare the repair planners the bookings of a load,** and spread its last refusals over more threads.
+
+## The hosted campus on separate machines
+
+**The question, written before the run.** One machine cannot carry the campus's 1,000 whole agents. With passive switches, hosted devices, real programs and default settings,
+does it start all together, load, and run ten minutes of changeovers and faults with no lapse? What do its sinks hear, and where does the time go? Does it also start with an agent on every switch?
+A tenth of the campus runs first, to show what the network between the machines costs.

@@ -1,0 +1,212 @@
+"""Checks the records of a run against the promises, and says where the time went."""
+import argparse
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import Any
+
+from layout import Json, Layout, load
+
+LAPSE_S = 0.5
+Window = tuple[float, float]
+
+
+def spread(values: Iterable[float], form: str = ".2f", shares: tuple[float, ...] = (0.5, 0.9, 1)) -> str:
+    ordered = sorted(values)
+    return " / ".join(format(ordered[min(len(ordered) - 1, int(len(ordered) * share))], form)
+                      for share in shares) if ordered else "-"
+
+
+def most(counts: dict[str, Any], number: int, form: str = "") -> str:
+    return ", ".join(f"{name} {count:{form}}" for name, count in Counter(counts).most_common(number))
+
+
+def usage(machine: Json, begin: float, end: float) -> Json:
+    rows = machine["rows"]
+    times = [row["at"] for row in rows]
+    first = min(max(bisect_left(times, begin) - 1, 0), len(rows) - 2)
+    before, after = rows[first], rows[max(first + 1, min(bisect_left(times, end), len(rows) - 1))]
+    seconds = after["at"] - before["at"]
+    ticks = [new - old for old, new in zip(before["ticks"], after["ticks"])]
+    threads = {name: (ms - before["threads"].get(name, 0)) / 1e3 / seconds for name, ms in after["threads"].items()}
+    busy = (sum(ticks) - ticks[3] - ticks[4] - ticks[7]) / max(1, sum(ticks))
+    stalls = [[ms for at, ms in core if begin <= at < end] for core in machine["stalls"]]
+    return {"busy": busy, "stolen": ticks[7] / max(1, sum(ticks)),
+            "threads": threads | {"not ours": max(0, busy * machine["cores"] - sum(threads.values()))},
+            "mbit": (after["bytes"] - before["bytes"]) * 8e-6 / seconds,
+            "packets": (after["packets"] - before["packets"]) / seconds,
+            "disk": (after["disk_ms"] - before["disk_ms"]) / 1e3 / seconds,
+            "stalled": sum(map(sum, stalls)) / 1e3 / len(stalls) / (end - begin),
+            "longest stall": max(max(core, default=0) for core in stalls)}
+
+
+class Phase:
+    def __init__(self, layout: Layout, options: argparse.Namespace, name: str):
+        self.layout = layout
+        self.record: Json = load(next(options.results.rglob(f"{name}.client.gz")))
+        self.start: float = self.record["start"]
+        self.events: list[tuple[float, Json]] = self.record["events"]
+        self.machines = sorted(map(load, options.results.rglob(f"{name}.*.machine.gz")), key=lambda one: one["index"])
+        self.faults = layout.faults if name == "changes" else []
+        self.troubled = [(self.start + fault["at"] - 1, self.start + fault["at"] + fault["for"] + 10)
+                         for fault in self.faults]
+
+    def is_calm(self, at: float) -> bool:
+        return not any(begin <= at < end for begin, end in self.troubled)
+
+    def print_usage(self, begin: float, end: float) -> None:
+        agents = []
+        for machine in self.machines:
+            used = usage(machine, begin, end)
+            if machine["index"] >= len(self.layout.controllers):
+                agents.append(used)
+                continue
+            print(f"    controller {machine['index']}: {used['busy']:.0%} busy, {used['stolen']:.0%} stolen, disk",
+                  f"{used['disk']:.0%}, {used['mbit']:.0f} Mbit/s; cores:", most(used["threads"], 7, ".2f"))
+        forms = {"busy": ".0%", "stolen": ".0%", "stalled": ".1%", "longest stall": "", "mbit": ".0f", "packets": ".0f"}
+        print("    agents' machines:", "; ".join(f"{key} {spread((used[key] for used in agents), form)}"
+                                                 for key, form in forms.items()))
+        print("    their cores in all:", most(sum((Counter(used["threads"]) for used in agents), Counter()), 8, ".1f"))
+
+    def print_controllers(self) -> None:
+        reads, statuses = self.record["reads"], self.record["statuses"]
+        answers = sorted([self.start, self.record["until"]] + [end for _, end in reads])
+        print("  lapses (at, s):", [(round(begin - self.start, 1), round(end - begin, 2))
+                                    for begin, end in pairwise(answers) if end - begin > LAPSE_S])
+        print("  a read with no fault, ms, 50% / 99% / last:",
+              spread((1e3 * (end - begin) for begin, end in reads if self.is_calm(begin)), ".1f", (0.5, 0.99, 1)))
+        terms = {status["term"]: round(status["at"] - self.start) for status in reversed(statuses)}
+        print("  terms (term, from):", sorted(terms.items()))
+        for status in statuses[-1:]:
+            print("  at the end:", status["chains"], status["agents"], most(+Counter(status["counters"]), 20))
+            print("  attention:", [need["message"][:200] for need in status["attention"]])
+        print("  ledgers differed:", max((status["counters"]["ledgers_differed"] for status in statuses), default=0),
+              "failed checks:", max((status["counters"]["failed_checks"] for status in statuses), default=0))
+
+    def print_start(self) -> None:
+        statuses, agents = self.record["statuses"], len(self.layout.agents)
+        for share in (0.5, 0.9, 1):
+            print(f"  {share:.0%} of {agents} agents healthy after", next((
+                round(status["at"] - self.start, 1) for status in statuses
+                if status["agents"].get("healthy", 0) >= share * agents), "never"))
+
+    def print_load(self) -> None:
+        reached: dict[str, dict[str, float]] = defaultdict(dict)
+        for at, event in self.events:
+            for kind in ["", " attached"][:1 + event["attached"]]:
+                reached[event["state"] + kind].setdefault(event["id"], at - self.start)
+        for state, times in reached.items():
+            print(f"  {len(times)} {state} after {spread(times.values())} s")
+        if running := sorted(reached["running"].values()):
+            self.print_usage(self.start, self.start + running[len(running) * 9 // 10])
+
+    def print_fault(self, fault: Json, gaps: dict[str, list[Window]]) -> None:
+        at = self.start + fault["at"]
+        chains = {status["id"]: status for status in self.record["first"]}
+        chains |= {event["id"]: event for then, event in self.events if then < at}
+        out: dict[str, float] = {}
+        settled: dict[str, tuple[float, Json]] = {}
+        for then, event in self.events:
+            chain = event["id"]
+            if not at <= then < at + fault["for"] or chains.get(chain, {}).get("state") != "running":
+                continue
+            if event["state"] in ("displaced", "revoked"):
+                out.setdefault(chain, then - at)
+            if chain in out and event["state"] in ("running", "revoked", "retired"):
+                settled.setdefault(chain, (then - at, event))
+        dead = {*fault.get("paused", []), *fault.get("then_paused", [])}
+        hit = {chain for chain, status in chains.items() if status["state"] == "running" and dead & {*status["nodes"]}}
+        ends = {state: [took for took, event in settled.values() if event["state"] == state]
+                for state in ("running", "revoked")}
+        print(f"\n  {fault['name']}, at {fault['at']:.0f} s: {len(hit)} chains on its servers, {len(out)} out,",
+              f"{len(out.keys() - hit)} of them elsewhere, {len(out.keys() - settled.keys())} unsettled,",
+              sum(took > 2 for took, _ in settled.values()), "settled after 2 s")
+        print(f"    displaced {spread(out.values())};",
+              "; ".join(f"{len(times)} {state} {spread(times)}" for state, times in ends.items()))
+        revoked = [event for _, event in settled.values() if event["state"] == "revoked"]
+        print("    revoked:", most(Counter(event["reason"] for event in revoked), 4),
+              [event["message"] for event in revoked[:2]])
+        print("    last:", [(event["id"], event["state"], round(took, 2))
+                            for took, event in sorted(settled.values(), key=lambda one: -one[0])[:4]])
+        silences = {chain: longest for chain, own in gaps.items() if (longest := max(
+            (end - begin for begin, end in own if begin < at + 2 and end > at), default=0))}
+        print("    real sinks' gaps, s: of chains that ran again", spread(
+            silences.get(chain, 0) for chain, (_, event) in settled.items()
+            if event["attached"] and event["state"] == "running"), f"; {len(silences.keys() - out.keys())} others",
+            spread(seconds for chain, seconds in silences.items() if chain not in out))
+        times = sorted(took for took, _ in settled.values())
+        self.print_usage(at, at + (times[len(times) * 9 // 10] if times else 2))
+
+    def print_noise(self) -> None:
+        states = {status["id"]: status["state"] for status in self.record["first"]}
+        alarms: Counter[str] = Counter()
+        for at, event in self.events:
+            if self.is_calm(at) and states.get(event["id"]) != event["state"] in ("displaced", "revoked"):
+                alarms[f"{event['state']} ({event['reason']})"] += 1
+            states[event["id"]] = event["state"]
+        print(f"  {len(self.events)} revisions. With no fault:", dict(alarms))
+        for kind in ("real", "simulated"):
+            for is_calm in (True, False):
+                counts = sum((Counter(row[kind]) for before, row in pairwise(self.record["counts"])
+                              if self.is_calm((before["at"] + row["at"]) / 2) == is_calm), Counter())
+                if cycles := counts.pop("cycles", 0):
+                    print(f"  {kind} frames, {'no fault' if is_calm else 'in faults'}:",
+                          f"{1 - counts.total() / cycles:.4%} of {cycles} on time;", most(counts, 8))
+
+    def print_heard(self, sinks: list[Json]) -> None:
+        heard: dict[int, Counter[str]] = defaultdict(Counter)
+        for key, count in (item for machine in sinks for item in machine["heard"].items()):
+            second, period_us, cause = key.split()
+            if self.start <= int(second) < self.record["until"] and self.is_calm(int(second)):
+                heard[int(period_us)][cause] += count
+        for period, causes in sorted(heard.items()):
+            print(f"  sinks of {period} us heard, with no fault: {causes['ok'] / causes.total():.4%};", most(causes, 8))
+
+
+def check_sinks(sinks: list[Json]) -> dict[str, list[Window]]:
+    """Prints what no sink may hear, and returns each chain's gaps, in wall time."""
+    rows = [row for machine in sinks for row in machine["rows"]]
+    spans = defaultdict(list)
+    for host, _, chain, *numbers in (row for row in rows if row[1] == "span"):
+        spans[chain].append((*map(int, numbers), host))
+    pairs = [(chain, *pair) for chain, own in spans.items() for pair in pairwise(sorted(own))]
+    wrong = {"wrong at one host": [row for row in rows if row[1] != "span"],
+             "two hosts gave results for the same time": [pair for pair in pairs if pair[2][0] <= pair[1][1]],
+             "two hosts gave them out of order": [pair for pair in pairs if pair[2][2] < pair[1][3]],
+             "processes that died": [name for machine in sinks for name in machine["died"]]}
+    print(f"sinks of {len(spans)} chains, with {sum(old[4] != new[4] for _, old, new in pairs)} changes of host")
+    for what, cases in wrong.items():
+        print(f"  {what}: {len(cases)}", *cases[:3])
+    for kind in ("controller", "agent", "player"):
+        print(f"  MiB, {kind}:", spread((mib for machine in sinks for name, mib in machine["mib"].items()
+                                         if name.startswith(kind)), ""))
+    gaps = defaultdict(list)
+    for chain, old, new in pairs:
+        gaps[chain].append((old[3] / 1e6, new[2] / 1e6))
+    return gaps
+
+
+def report(options: argparse.Namespace) -> None:
+    layout = Layout(options.dir)
+    print("Three figures are those of 50%, 90% and the last.")
+    sinks = [load(path) for path in options.results.rglob("*.sinks.gz")]
+    gaps = check_sinks(sinks)
+    for name in ("start", "load", "changes"):
+        if not any(options.results.rglob(f"{name}.client.gz")):
+            continue
+        print(f"\n{name}")
+        phase = Phase(layout, options, name)
+        phase.print_controllers()
+        if name == "start":
+            phase.print_start()
+        if name == "load":
+            phase.print_load()
+        phase.print_noise()
+        phase.print_heard(sinks)
+        end = phase.troubled[0][0] if phase.faults else phase.record["until"]
+        print("  before the first fault:" if phase.faults else "  in its last 5 s:")
+        phase.print_usage(phase.start if phase.faults else end - 5, end)
+        print("  replay:", " ".join(phase.record["replay"].split())[:1500], "\n  ledgers:", phase.record["ledgers"])
+        for fault in phase.faults:
+            phase.print_fault(fault, gaps)
