@@ -6,6 +6,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -106,18 +107,19 @@ class Client:
 
 
 def check_ledgers(layout: Layout, path: Path) -> Json:
-    """Compares the controllers' ledgers, if they come to rest at one revision, and verifies one."""
-    for _ in range(4):
-        answers = [layout.read(layout.connect(index, 20), "/v1/ledger") for index in range(len(layout.controllers))]
-        ledgers = [json.loads(answer) for answer in answers if answer]
-        if len({ledger["revision"] for ledger in ledgers}) == 1:
-            break
+    """Verifies one controller's ledger, and compares every status that two of them have at the same revision."""
+    with ThreadPoolExecutor() as pool:
+        answers = list(pool.map(lambda index: layout.read(layout.connect(index, 20), "/v1/ledger"),
+                                range(len(layout.controllers))))
+    ledgers = [json.loads(answer) for answer in answers if answer]
     if not ledgers:
         return {"verify": "no controller gave its ledger"}
     path.write_text(json.dumps(ledgers[0]))
     verified = subprocess.run([layout.binary, "verify", layout.folder / "plant.json", path], capture_output=True)
-    return {"revisions": [ledger["revision"] for ledger in ledgers],
-            "equal": all(ledger["chains"] == ledgers[0]["chains"] for ledger in ledgers),
+    known: dict[tuple[str, int], Json] = {}
+    differing = [status["id"] for ledger in ledgers for status in ledger["chains"]
+                 if known.setdefault((status["id"], status["revision"]), status) != status]
+    return {"revisions": [ledger["revision"] for ledger in ledgers], "statuses that differ": differing[:10],
             "verify": (verified.returncode, (verified.stdout + verified.stderr)[-600:].decode())}
 
 
@@ -148,9 +150,9 @@ def record(layout: Layout, phase: str, start: float, until: float, results: Path
             played = "replay had not ended"
     for thread in threads:
         thread.join()
+    ledgers = check_ledgers(layout, work / "ledger.json") if phase == "changes" else None
     events, chains = client.events(), [brief(status) for status in first["chains"]]
     attached = {status["id"] for status in chains + [status for _, status in events] if status["attached"]}
     save(results / f"{phase}.client.gz", {
         "start": start, "until": until, "first": chains, "events": events, "reads": client.reads, "replay": played,
-        "statuses": client.statuses(), "counts": client.counts(attached),
-        "ledgers": check_ledgers(layout, work / "ledger.json") if phase == "changes" else None})
+        "statuses": client.statuses(), "counts": client.counts(attached), "ledgers": ledgers})

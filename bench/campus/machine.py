@@ -17,7 +17,7 @@ from layout import Json, Layout, save, sleep_until
 
 FIRST_PORT = 7500
 SECOND_ROOM_S = 0.5
-LOG_BYTES = 20_000_000  # of a controller's log, or a tenth as much of all agents' on one machine
+MOST_VERDICTS = 200_000  # of a controller's log. Beyond that they are thinned out
 
 
 class Machine:
@@ -151,6 +151,7 @@ class Machine:
                 rows.append([name.removeprefix("player-"), *words])
         save(results / f"{self.index}.sinks.gz", {"heard": heard, "rows": rows, "mib": memory,
                                                   "died": [name for name in started if not memory.get(name)]})
-        kind, most = ("controller", LOG_BYTES) if self.is_controller else ("agent", LOG_BYTES // 10)
-        log = "".join(f"{name} {line}\n" for name, line in self.lines(kind))
-        (results / f"{self.index}.log.gz").write_bytes(gzip.compress(log[:most].encode()))
+        log = [f"{name} {line}\n" for name, line in self.lines("controller" if self.is_controller else "agent")]
+        step = 1 + len(log) // MOST_VERDICTS
+        kept = "".join(line for number, line in enumerate(log) if number % step == 0 or '"verdict"' not in line)
+        (results / f"{self.index}.log.gz").write_bytes(gzip.compress(kept.encode(), 4))

@@ -173,7 +173,8 @@ def check_sinks(sinks: list[Json]) -> dict[str, list[Window]]:
     pairs = [(chain, *pair) for chain, own in spans.items() for pair in pairwise(sorted(own))]
     wrong = {"wrong at one host": [row for row in rows if row[1] != "span"],
              "two hosts gave results for the same time": [pair for pair in pairs if pair[2][0] <= pair[1][1]],
-             "two hosts gave them out of order": [pair for pair in pairs if pair[2][2] < pair[1][3]],
+             "two hosts gave them out of order, by their clocks' us": sorted(
+                 ((old[3] - new[2], chain) for chain, old, new in pairs if new[2] < old[3]), reverse=True),
              "processes that died": [name for machine in sinks for name in machine["died"]]}
     print(f"sinks of {len(spans)} chains, with {sum(old[4] != new[4] for _, old, new in pairs)} changes of host")
     for what, cases in wrong.items():
