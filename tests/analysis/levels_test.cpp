@@ -54,6 +54,26 @@ TEST_F(PortLevels, GiveTheSameVerdictWhateverWasBookedBefore) {
   EXPECT_GT(left_higher, 0);
 }
 
+// N2760: a leader worked out most of a plant's levels afresh for each plan that had lost a race.
+TEST_F(PortLevels, ASparedRecheckIsMadeWhenTheSameWayIsOfferedAgain) {
+  int spared = 0;
+  for (std::int32_t rate = 1'500; rate < 2'800; rate += 10) {
+    std::vector<GrantPtr> grants;
+    for (std::uint32_t from = 0; from < 2 * kSwitches; ++from)
+      grants.push_back(segment(from % kSwitches, 4, from < kSwitches ? rate : 200));
+    Occupancy used = with(grants);
+    for (; grants.size() > kSwitches; grants.pop_back()) used.release(*grants.back());
+    const GrantPtr last = grants.emplace_back(segment(0, 4, 1));
+    const GrantPtr exact = allowing(*last, stay_of(with(grants), *last));
+    used.levels().spare_first_rechecks(true);
+    if (used.book(exact)) continue;
+    ++spared;
+    used.release(*exact);
+    ASSERT_TRUE(used.book(exact));
+  }
+  EXPECT_GT(spared, 0);
+}
+
 TEST_F(PortLevels, ATrialAgreesWithBookingAndChangesNothing) {
   std::mt19937 dice(3);
   plant = ring(60'000);
