@@ -13,12 +13,14 @@ from pathlib import Path
 from layout import API_PORT, Json, Layout, save, sleep_until
 
 
-def brief(status: Json) -> Json:
+def brief(status: Json, switch_of: dict[str, str]) -> Json:
+    """Of the switches on its path, it names those that a fault will stop."""
     spec = status["spec"]
     hops = [hop for grant in status["grants"] for hop in grant["hops"]]
     return {"id": status["id"], "state": status["state"], "revision": status["revision"],
             "attached": spec.get("attached", False), "period_us": spec["period_us"], "reason": status.get("reason"),
-            "nodes": sorted({hop.get("node") or hop["from"] for hop in hops}),
+            "nodes": sorted({hop.get("node") or hop["from"] for hop in hops}
+                            | {switch_of[link] for hop in hops for link in hop.get("links", []) if link in switch_of}),
             "message": status.get("message", "")[:300], "degraded": "degraded" in status}
 
 
@@ -80,7 +82,7 @@ class Client:
                 *lines, rest = (rest + chunk).split(b"\n")
                 for event in map(json.loads, lines):
                     if "id" in event and at < first.get(event["revision"], (float("inf"),))[0]:
-                        first[event["revision"]] = (round(at, 4), brief(event))
+                        first[event["revision"]] = (round(at, 4), brief(event, self.layout.switch_of))
         return [first[revision] for revision in sorted(first)]
 
     def statuses(self) -> list[Json]:
@@ -102,7 +104,7 @@ class Client:
                 now = Counter(row["missed"] | {"cycles": row["cycles"]})
                 sums["real" if row["id"] in attached else "simulated"] += now - known.get(row["id"], Counter())
                 known[row["id"]] = now
-            rows.append({"at": at, **sums})
+            rows.append({"at": at, "real": sums["real"], "simulated": sums["simulated"]})
         return rows
 
 
@@ -151,7 +153,7 @@ def record(layout: Layout, phase: str, start: float, until: float, results: Path
     for thread in threads:
         thread.join()
     ledgers = check_ledgers(layout, work / "ledger.json") if phase == "changes" else None
-    events, chains = client.events(), [brief(status) for status in first["chains"]]
+    events, chains = client.events(), [brief(status, layout.switch_of) for status in first["chains"]]
     attached = {status["id"] for status in chains + [status for _, status in events] if status["attached"]}
     save(results / f"{phase}.client.gz", {
         "start": start, "until": until, "first": chains, "events": events, "reads": client.reads, "replay": played,

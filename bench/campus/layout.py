@@ -21,6 +21,7 @@ class Layout:
         self.hosts: list[str] = written["hosts"]
         self.agents: list[Json] = written["agents"]
         self.faults: list[Json] = written["faults"]
+        self.switch_of: dict[str, str] = written.get("switch_of", {})
         self.seconds: float = written["seconds"]
         self.binary = self.folder.parent / "hollowmere"
         self.player = self.folder.parent / "player"

@@ -149,8 +149,9 @@ class Machine:
                 heard[f"{int(words[1]) // 1_000_000} {words[2]} {words[3]}"] += int(words[4])
             else:
                 rows.append([name.removeprefix("player-"), *words])
-        save(results / f"{self.index}.sinks.gz", {"heard": heard, "rows": rows, "mib": memory,
-                                                  "died": [name for name in started if not memory.get(name)]})
+        save(results / f"{self.index}.sinks.gz", {
+            "index": self.index, "heard": heard, "rows": rows, "mib": memory,
+            "died": [name for name in started if not memory.get(name)]})
         log = [f"{name} {line}\n" for name, line in self.lines("controller" if self.is_controller else "agent")]
         step = 1 + len(log) // MOST_VERDICTS
         kept = "".join(line for number, line in enumerate(log) if number % step == 0 or '"verdict"' not in line)

@@ -85,8 +85,11 @@ def prepare(options: argparse.Namespace) -> None:
              if node["kind"] != "device" and not node.get("passive")]
     agents = [{"node": node, "machine": len(controllers) + index * len(hosts) // len(nodes),
                "roles": roles.get(node, [])} for index, node in enumerate(nodes)]
+    faults = plan_faults(plant, options.seconds)
+    switches = {switch for fault in faults for switch in fault.get("switches", [])}
+    switch_of = {link["id"]: end for link in plant["links"] for end in (link["a"], link["b"]) if end in switches}
     (folder / "layout.json").write_text(json.dumps({
         "controllers": controllers, "hosts": controllers + hosts, "agents": agents, "seconds": options.seconds,
-        "faults": plan_faults(plant, options.seconds)}))
+        "faults": faults, "switch_of": switch_of}))
     subprocess.run([binary, "certs", "--dir", folder / "certs", "--controllers", options.controllers,
                     "--agent", *(f"{node}={node}" for node in nodes)], check=True, stdout=subprocess.DEVNULL)

@@ -2,13 +2,14 @@
 import argparse
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import pairwise
 from typing import Any
 
 from layout import Json, Layout, load
 
 LAPSE_S = 0.5
+QUIET, STARVED = 0.02, 0.4  # shares of a second that a machine loses to other tenants
 Window = tuple[float, float]
 
 
@@ -18,8 +19,16 @@ def spread(values: Iterable[float], form: str = ".2f", shares: tuple[float, ...]
                       for share in shares) if ordered else "-"
 
 
-def most(counts: dict[str, Any], number: int, form: str = "") -> str:
+def most(counts: Mapping[str, Any], number: int, form: str = "") -> str:
     return ", ".join(f"{name} {count:{form}}" for name, count in Counter(counts).most_common(number))
+
+
+def total(counts: Iterable[Mapping[str, Any]]) -> Counter[str]:
+    return sum((Counter[str](one) for one in counts), Counter[str]())
+
+
+def share_of(column: int, before: Json, after: Json) -> float:
+    return float(after["ticks"][column] - before["ticks"][column]) / max(1, sum(after["ticks"]) - sum(before["ticks"]))
 
 
 def usage(machine: Json, begin: float, end: float) -> Json:
@@ -28,11 +37,10 @@ def usage(machine: Json, begin: float, end: float) -> Json:
     first = min(max(bisect_left(times, begin) - 1, 0), len(rows) - 2)
     before, after = rows[first], rows[max(first + 1, min(bisect_left(times, end), len(rows) - 1))]
     seconds = after["at"] - before["at"]
-    ticks = [new - old for old, new in zip(before["ticks"], after["ticks"])]
     threads = {name: (ms - before["threads"].get(name, 0)) / 1e3 / seconds for name, ms in after["threads"].items()}
-    busy = (sum(ticks) - ticks[3] - ticks[4] - ticks[7]) / max(1, sum(ticks))
+    busy = sum(share_of(column, before, after) for column in (0, 1, 2, 5, 6))
     stalls = [[ms for at, ms in core if begin <= at < end] for core in machine["stalls"]]
-    return {"busy": busy, "stolen": ticks[7] / max(1, sum(ticks)),
+    return {"busy": busy, "stolen": share_of(7, before, after),
             "threads": threads | {"not ours": max(0, busy * machine["cores"] - sum(threads.values()))},
             "mbit": (after["bytes"] - before["bytes"]) * 8e-6 / seconds,
             "packets": (after["packets"] - before["packets"]) / seconds,
@@ -47,7 +55,11 @@ class Phase:
         self.record: Json = load(next(options.results.rglob(f"{name}.client.gz")))
         self.start: float = self.record["start"]
         self.events: list[tuple[float, Json]] = self.record["events"]
-        self.machines = sorted(map(load, options.results.rglob(f"{name}.*.machine.gz")), key=lambda one: one["index"])
+        self.machines: list[Json] = [load(path) for path in options.results.rglob(f"{name}.*.machine.gz")]
+        self.machines.sort(key=lambda machine: int(machine["index"]))
+        # By machine and second, the share of its time that it lost to other tenants.
+        self.stolen = {(machine["index"], int(after["at"])): share_of(7, before, after)
+                       for machine in self.machines for before, after in pairwise(machine["rows"])}
         self.faults = layout.faults if name == "changes" else []
         self.troubled = [(self.start + fault["at"] - 1, self.start + fault["at"] + fault["for"] + 10)
                          for fault in self.faults]
@@ -67,7 +79,7 @@ class Phase:
         forms = {"busy": ".0%", "stolen": ".0%", "stalled": ".1%", "longest stall": "", "mbit": ".0f", "packets": ".0f"}
         print("    agents' machines:", "; ".join(f"{key} {spread((used[key] for used in agents), form)}"
                                                  for key, form in forms.items()))
-        print("    their cores in all:", most(sum((Counter(used["threads"]) for used in agents), Counter()), 8, ".1f"))
+        print("    their cores in all:", most(total(used["threads"] for used in agents), 8, ".1f"))
 
     def print_controllers(self) -> None:
         reads, statuses = self.record["reads"], self.record["statuses"]
@@ -105,23 +117,23 @@ class Phase:
         at = self.start + fault["at"]
         chains = {status["id"]: status for status in self.record["first"]}
         chains |= {event["id"]: event for then, event in self.events if then < at}
+        running = {chain for chain, status in chains.items() if status["state"] == "running"}
+        dead = {part for key in ("paused", "then_paused", "switches") for part in fault.get(key, [])}
+        hit = {chain for chain in running if dead.intersection(chains[chain]["nodes"])}
+        meanwhile = [(then - at, event) for then, event in self.events if at <= then < at + fault["for"]]
         out: dict[str, float] = {}
         settled: dict[str, tuple[float, Json]] = {}
-        for then, event in self.events:
-            chain = event["id"]
-            if not at <= then < at + fault["for"] or chains.get(chain, {}).get("state") != "running":
-                continue
+        for took, event in (pair for pair in meanwhile if pair[1]["id"] in hit):
             if event["state"] in ("displaced", "revoked"):
-                out.setdefault(chain, then - at)
-            if chain in out and event["state"] in ("running", "revoked", "retired"):
-                settled.setdefault(chain, (then - at, event))
-        dead = {*fault.get("paused", []), *fault.get("then_paused", [])}
-        hit = {chain for chain, status in chains.items() if status["state"] == "running" and dead & {*status["nodes"]}}
+                out.setdefault(event["id"], took)
+            if event["id"] in out and event["state"] in ("running", "revoked", "retired"):
+                settled.setdefault(event["id"], (took, event))
+        others = {event["id"] for _, event in meanwhile if event["state"] == "displaced"} - hit
         ends = {state: [took for took, event in settled.values() if event["state"] == state]
                 for state in ("running", "revoked")}
-        print(f"\n  {fault['name']}, at {fault['at']:.0f} s: {len(hit)} chains on its servers, {len(out)} out,",
-              f"{len(out.keys() - hit)} of them elsewhere, {len(out.keys() - settled.keys())} unsettled,",
-              sum(took > 2 for took, _ in settled.values()), "settled after 2 s")
+        print(f"\n  {fault['name']}, at {fault['at']:.0f} s: {len(hit)} chains on it, {len(out)} out,",
+              f"{len(out.keys() - settled.keys())} unsettled,", sum(took > 2 for took, _ in settled.values()),
+              f"settled after 2 s; {len(others)} others displaced meanwhile")
         print(f"    displaced {spread(out.values())};",
               "; ".join(f"{len(times)} {state} {spread(times)}" for state, times in ends.items()))
         revoked = [event for _, event in settled.values() if event["state"] == "revoked"]
@@ -129,39 +141,46 @@ class Phase:
               [event["message"] for event in revoked[:2]])
         print("    last:", [(event["id"], event["state"], round(took, 2))
                             for took, event in sorted(settled.values(), key=lambda one: -one[0])[:4]])
-        silences = {chain: longest for chain, own in gaps.items() if (longest := max(
-            (end - begin for begin, end in own if begin < at + 2 and end > at), default=0))}
-        print("    real sinks' gaps, s: of chains that ran again", spread(
-            silences.get(chain, 0) for chain, (_, event) in settled.items()
-            if event["attached"] and event["state"] == "running"), f"; {len(silences.keys() - out.keys())} others",
-            spread(seconds for chain, seconds in silences.items() if chain not in out))
+        print("    gaps at the real sinks of those that ran again, s:", spread(
+            max((end - begin for begin, end in gaps.get(chain, []) if begin < at + 2 and end > at), default=0)
+            for chain, (_, event) in settled.items() if event["attached"] and event["state"] == "running"))
         times = sorted(took for took, _ in settled.values())
         self.print_usage(at, at + (times[len(times) * 9 // 10] if times else 2))
 
     def print_noise(self) -> None:
         states = {status["id"]: status["state"] for status in self.record["first"]}
+        machine_of = {agent["node"]: agent["machine"] for agent in self.layout.agents}
         alarms: Counter[str] = Counter()
         for at, event in self.events:
             if self.is_calm(at) and states.get(event["id"]) != event["state"] in ("displaced", "revoked"):
-                alarms[f"{event['state']} ({event['reason']})"] += 1
+                named = [machine_of[word] for word in event["message"].split()[:6] if word in machine_of]
+                stolen = max((self.stolen.get((machine, int(at) + step), 0) for machine in named
+                              for step in (-1, 0, 1)), default=0)
+                alarms[f"{event['state']} for " + ("another part" if not named else "a server" if stolen < STARVED
+                                                   else "a server on a starved machine")] += 1
             states[event["id"]] = event["state"]
         print(f"  {len(self.events)} revisions. With no fault:", dict(alarms))
         for kind in ("real", "simulated"):
             for is_calm in (True, False):
-                counts = sum((Counter(row[kind]) for before, row in pairwise(self.record["counts"])
-                              if self.is_calm((before["at"] + row["at"]) / 2) == is_calm), Counter())
+                counts = total(row[kind] for before, row in pairwise(self.record["counts"])
+                               if self.is_calm((before["at"] + row["at"]) / 2) == is_calm)
                 if cycles := counts.pop("cycles", 0):
                     print(f"  {kind} frames, {'no fault' if is_calm else 'in faults'}:",
                           f"{1 - counts.total() / cycles:.4%} of {cycles} on time;", most(counts, 8))
 
     def print_heard(self, sinks: list[Json]) -> None:
         heard: dict[int, Counter[str]] = defaultdict(Counter)
-        for key, count in (item for machine in sinks for item in machine["heard"].items()):
-            second, period_us, cause = key.split()
-            if self.start <= int(second) < self.record["until"] and self.is_calm(int(second)):
-                heard[int(period_us)][cause] += count
+        quiet: dict[int, Counter[str]] = defaultdict(Counter)
+        for machine in sinks:
+            for key, count in machine["heard"].items():
+                second, period, cause = int(key.split()[0]), int(key.split()[1]), key.split()[2]
+                if self.start <= second < self.record["until"] and self.is_calm(second):
+                    heard[period][cause] += count
+                    if all(self.stolen.get((machine["index"], second + step), 1) < QUIET for step in (-1, 0, 1)):
+                        quiet[period][cause] += count
         for period, causes in sorted(heard.items()):
-            print(f"  sinks of {period} us heard, with no fault: {causes['ok'] / causes.total():.4%};", most(causes, 8))
+            print(f"  sinks of {period} us, with no fault: {causes['ok'] / causes.total():.3%} had a result, and",
+                  f"{quiet[period]['ok'] / max(1, quiet[period].total()):.3%} on quiet machines;", most(causes, 8))
 
 
 def check_sinks(sinks: list[Json]) -> dict[str, list[Window]]:

@@ -12,7 +12,7 @@ from machine import Machine
 NAP_S = 0.004
 
 
-def stalls_of(core: int, until: float) -> list[tuple[float, float]]:
+def stalls_of(core: int, until: float) -> list[tuple[float, int]]:
     """When a task above all of ours woke over 4 ms late, and by how many ms. Only the host can cause that."""
     os.sched_setaffinity(0, [core])
     with contextlib.suppress(PermissionError):
