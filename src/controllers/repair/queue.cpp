@@ -35,9 +35,6 @@ constexpr int kMostRepeats = 3;
 // A chain's first failed check may be another chain's fault. It has the second in a round of its own.
 constexpr int kChecksToBlame = 2;
 
-// A noisy network degrades one link after another, and chains would keep moving among them as fast as the log goes.
-constexpr Duration kForEachEscape = std::chrono::milliseconds(20);
-
 // After a final step that changed nothing. It may have been lost on its way into the log, so it is not given up.
 constexpr Duration kRestInVain = 2 * timers::kGatherFor;
 
@@ -283,11 +280,10 @@ void Queue::rest(const std::string& id, HostTime until) {
 
 // Those on a failing program get no results at all, so they do not wait.
 void Queue::rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now) {
-  const HostTime allowed_at = escapes_paid_at_ - kForEachEscape * static_cast<std::int64_t>(sizes_.escapes_at_once);
-  if (!time_passes_ || now >= allowed_at) return;
+  if (!time_passes_) return;
   for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == Class::escape;) {
     const std::string& id = std::get<std::string>(*next);
-    if (ledger.find(id)->degraded) {
+    if (const HostTime allowed_at = escapes_.allowed_at(id); now < allowed_at && ledger.find(id)->degraded) {
       rest(id, allowed_at);
       next = due_.erase(next);
     } else {
@@ -563,8 +559,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
                              (was_held && task.need.has_last_resort());
     const bool goes_to_the_solve = refused && round.is_pass() && task.need.is_last_chance();
     const bool has_moved = task.result == Result::placed && chain != task.chain && !is_draft;
-    if (has_moved && task.need.kind == Need::escape)
-      escapes_paid_at_ = std::max(escapes_paid_at_, now) + kForEachEscape;
+    if (has_moved && task.need.kind == Need::escape) escapes_.spend(id, now);
     if (has_moved) {
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !started.parts_changed) {

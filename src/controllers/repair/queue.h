@@ -13,6 +13,7 @@
 
 #include "base/clocks.h"
 #include "ledger/ledger.h"
+#include "repair/escape_budget.h"
 #include "repair/round.h"
 #include "repair/sizes.h"
 
@@ -154,7 +155,6 @@ class Queue {
   absl::flat_hash_set<std::string> doubtful_;  // parked until any part's health changes, or until this time
   HostTime doubts_end_ = host_time(kNever);
   HostTime untried_until_ = kLongAgo;         // when the round under way would no longer keep room for untried chains
-  HostTime escapes_paid_at_ = kLongAgo;       // when the budget for leaving degraded links is whole again
   absl::flat_hash_set<std::string> flagged_;  // every chain with a flagged repair, and some that had one
   // The repairs that have not ended the need of a chain that works, since a part last changed.
   absl::flat_hash_map<std::string, std::vector<job_pool::Grants>> given_;
@@ -184,6 +184,7 @@ class Queue {
   std::size_t explanations_left_;
   bool time_passes_;
   Sizes sizes_;
+  EscapeBudget escapes_{sizes_.escapes_at_once};
 };
 
 }  // namespace hollowmere::repair
