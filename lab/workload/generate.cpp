@@ -239,7 +239,7 @@ Layout with_hosted_devices(Layout layout, const std::vector<Event>& scenario) {
   constexpr int kHosts = 3;
   layout.packets.small_dscp = 48;
   layout.packets.small_pcp = 6;
-  return commissioning::assign(Plant(std::move(layout)), commissioning::chains_of(scenario), kHosts).layout;
+  return commissioning::assign(Plant(std::move(layout)), commissioning::chains_of(scenario), {.hosts = kHosts}).layout;
 }
 
 }  // namespace

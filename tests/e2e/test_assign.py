@@ -27,6 +27,18 @@ def chain(source, size, chip):
 CHAINS = [*(chain(f"cam{n}", 500_000, "gpu") for n in range(6)), chain("sensor", 100, "cpu")]
 
 
+def two_cores(cells=4):
+    """Each cell and each rack has a trunk to both cores."""
+    switch = {"kind": "switch", "passive": True, "buffer_bytes": 4_000_000}
+    kinds = {"core": switch, "cell": switch, "rack": switch, "gpu": {"kind": "edge", "lanes": 4, "labels": ["gpu"]}}
+    cables = [(f"{kind}{n}", f"core{core}") for kind in ("cell", "rack") for n in range(cells) for core in range(2)]
+    cables += [(f"{end}{n}", f"{at}{n}") for end, at in (("gpu", "rack"), ("cam", "cell"), ("plc", "cell"))
+               for n in range(cells)]
+    return {"cycle_us": 20_000, "slot_us": 125,
+            "links": [{"id": f"{a}-{b}", "a": a, "b": b, "mbps": 1000} for a, b in cables],
+            "nodes": [{"id": name, **kinds.get(name[:-1], {"kind": "device"})} for name in sorted(set(sum(cables, ())))]}
+
+
 def node(plant, name):
     return next(one for one in plant["nodes"] if one["id"] == name)
 
@@ -81,6 +93,34 @@ class Assign(harness.TestCase):
                  + [{"id": a, **kinds.get(a.rstrip("0123456789"), {"kind": "device"})} for a, _ in cables]}
         plant = self.assign(plant, "--hosts", 1, chains=[chain(f"cam{n}", 150_000, "gpu") for n in range(18)])
         self.assertEqual(len({(n // 6, int(node(plant, f"cam{n}")["host"][0][3:]) % 3) for n in range(18)}), 3)
+
+    def revoked_without(self, switch):
+        loss = self.write("loss.json", [{"at_ms": 1, "op": "fail", "how": "kill", "nodes": [switch]}])
+        report = run_json("schedule", self.out, self.chains, loss)
+        self.assertEqual(report["refused"], 0)
+        return report["revoked"]
+
+    def test_with_more_trees_every_chain_outlasts_either_core_and_the_derived_trees_stay(self):
+        chains = [chain(f"cam{n}", 100_000, "gpu") | {"sink": f"plc{n}"} for n in range(4)]
+        before = self.assign(two_cores(), "--hosts", 2, chains=chains)
+        self.assertEqual(self.report["added_trees"], 0)
+        self.assertGreater(self.revoked_without("core0") + self.revoked_without("core1"), 0)
+        self.assertIn("--more-trees", run("validate", self.out).stdout)
+
+        after = self.assign(two_cores(), "--hosts", 2, "--more-trees", chains=chains)
+        self.assertEqual([self.revoked_without(core) for core in ("core0", "core1")], [0, 0])
+        self.assertNotIn("--more-trees", run("validate", self.out).stdout)
+        trunks = [link for link in before["trees"] if "core" in link]
+        derived = max(tree for trunk in trunks for tree in before["trees"][trunk])
+        for trunk in trunks:
+            self.assertEqual([tree for tree in after["trees"][trunk] if tree <= derived], before["trees"][trunk])
+        self.assertEqual(self.assign(after, "--hosts", 2, "--more-trees", chains=chains), after)
+
+    def test_no_more_trees_are_added_than_the_switches_have_room_for(self):
+        plant = self.assign(two_cores() | {"max_trees": 3}, "--hosts", 2, "--more-trees",
+                            chains=[chain("cam0", 100_000, "gpu") | {"sink": "plc0"}])
+        self.assertLess(max(max(trees, default=0) for trees in plant["trees"].values()), 3)
+        self.assertGreater(self.report["cells_with_one_way"], 0)
 
     def test_only_a_device_whose_messages_are_all_below_a_frame_is_small(self):
         plant = self.assign(two_ways(), "--hosts", 1)

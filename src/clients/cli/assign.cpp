@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/files.h"
 #include "cli/terminal.h"
+#include "commissioning/further_trees.h"
 #include "format/document.h"
 #include "format/limits.h"
 #include "format/plant_limits.h"
@@ -38,13 +39,19 @@ void check_result(const std::string& text, const std::vector<SpecPtr>& chains, c
 }
 
 void print_for_a_person(const commissioning::Assignment& made, const boost::json::array& short_of_hosts,
-                        const std::string& out) {
+                        const std::string& out, bool has_asked) {
   say("{}: gave hosts to {}, a tree to {} and a class to {}, of which {} small.", out,
       counted(made.given_hosts, "device"), made.given_trees, made.given_classes, made.given_small);
   if (made.given_trees > 0 && made.fullest_trunk_before > 0) {
     say("These chains will book about {:.0f}% of the fullest trunk, and would book {:.0f}% without those trees. "
         "`schedule` says what fits.",
         100 * made.fullest_trunk_after, 100 * made.fullest_trunk_before);
+  }
+  if (made.added_trees > 0)
+    say("It added {}, which all switches and hosts must get.", counted(made.added_trees, "tree"));
+  if (made.forks_without_tree > 0) {
+    say("{} {}", commissioning::describe_forks(made.forks_without_tree),
+        has_asked ? "There is no room for more trees." : "--more-trees adds such trees.");
   }
   if (!short_of_hosts.empty())
     say("These have fewer hosts, since they reach no more edge nodes or keep a state: {}.", some_of(short_of_hosts));
@@ -61,7 +68,7 @@ int assign(const Arguments& arguments) {
   format::PlantLimits().check(*plant);
   if (!arguments.has("CHAINS")) throw InputError("name chain files or a scenario after the plant");
   const std::vector<SpecPtr> chains = load_chains(arguments.list("CHAINS"), *plant);
-  const commissioning::Assignment made = commissioning::assign(*plant, chains, hosts);
+  const commissioning::Assignment made = commissioning::assign(*plant, chains, {hosts, arguments.has("--more-trees")});
   std::string text;
   format::write_layout(text, made.layout);
   check_result(text, chains, out);
@@ -70,13 +77,15 @@ int assign(const Arguments& arguments) {
   boost::json::array short_of_hosts;
   for (const NodeIndex device : made.short_of_hosts) short_of_hosts.emplace_back(plant->nodes()[device].id);
   if (!arguments.json()) {
-    print_for_a_person(made, short_of_hosts, out);
+    print_for_a_person(made, short_of_hosts, out, arguments.has("--more-trees"));
     return kOk;
   }
   print_json({{"given_hosts", made.given_hosts},
               {"given_trees", made.given_trees},
               {"given_classes", made.given_classes},
               {"given_small", made.given_small},
+              {"added_trees", made.added_trees},
+              {"cells_with_one_way", made.forks_without_tree},
               {"short_of_hosts", short_of_hosts},
               {"fullest_trunk", {{"before", made.fullest_trunk_before}, {"after", made.fullest_trunk_after}}}});
   return kOk;
@@ -89,7 +98,9 @@ const Registration kAssign({
     {{"PLANT", "The plant's file", Option::required},
      {"CHAINS", "The chains that are to run: chain files as for `apply`, or scenarios", Option::list},
      {"--out", "The file to write, as JSON", Option::required},
-     {"--hosts", "Also give so many hosts to each device on a passive switch that names none"}},
+     {"--hosts", "Also give so many hosts to each device on a passive switch that names none"},
+     {"--more-trees", "Also add trees in which a cell has both its uplinks, so that its devices outlast either",
+      Option::flag}},
     assign,
 });
 

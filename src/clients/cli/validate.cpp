@@ -4,6 +4,7 @@
 #include "cli/files.h"
 #include "cli/terminal.h"
 #include "commissioning/assign.h"
+#include "commissioning/further_trees.h"
 #include "format/plant_limits.h"
 #include "format/write.h"
 #include "model/graph.h"
@@ -30,7 +31,7 @@ void name_assign_if_it_helps(const Plant& plant, const client::Changes& changes)
           open, plant.trees().count());
     return;
   }
-  const commissioning::Assignment better = commissioning::assign(plant, specs_in(changes), 0);
+  const commissioning::Assignment better = commissioning::assign(plant, specs_in(changes), {});
   if (better.fullest_trunk_before > std::max(kRoomyTrunk, 1.1 * better.fullest_trunk_after)) {
     say("`assign` would help: it spreads {} over the trees, so that the fullest trunk has about {:.0f}% of its rate "
         "booked in place of {:.0f}%.",
@@ -58,6 +59,15 @@ void name_small_class_if_it_helps(const Plant& plant, const client::Changes& cha
       counted(loops, "control loop"), duration_text(kTightUs));
 }
 
+void name_more_trees_if_they_help(const Plant& plant) {
+  std::vector<NodeIndex> devices;
+  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
+    if (plant.nodes()[node].hosts.size() > 1) devices.push_back(node);
+  }
+  if (const std::size_t forks = commissioning::forks_without_tree(plant, devices).size(); forks > 0)
+    say("{} `assign --more-trees` adds such trees for devices that state none.", commissioning::describe_forks(forks));
+}
+
 int validate(const Arguments& arguments) {
   const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
   format::PlantLimits().check(*plant);
@@ -75,6 +85,7 @@ int validate(const Arguments& arguments) {
     say("So are the chain files: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
   name_assign_if_it_helps(*plant, changes);
   name_small_class_if_it_helps(*plant, changes);
+  name_more_trees_if_they_help(*plant);
   return kOk;
 }
 

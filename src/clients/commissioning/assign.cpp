@@ -5,12 +5,14 @@
 #include <absl/container/node_hash_map.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <functional>
-#include <numeric>
 #include <ranges>
 
 #include "analysis/proof.h"
 #include "commissioning/demand.h"
+#include "commissioning/further_trees.h"
 #include "commissioning/port_loads.h"
 #include "model/passive.h"
 #include "model/routed_way.h"
@@ -29,15 +31,23 @@ constexpr double kBusyHost = 0.1;
 constexpr double kCrowdingForSmall = 0.25;
 // A device's last host stands by for the others, but the planner may use it too.
 constexpr double kSpareHostShare = 0.3;
-// A trunk that the loss of a zone would just fill costs as much as so many further links.
-constexpr double kFullSpareWayCost = 8;
-// What the queues before a port typically add to a sender's window.
-constexpr double kUsualLagUs = 150;
+// How full a way would be after the loss of a zone counts so much: in the choice of a spare host, and in that of a
+// tree, on which the usual load depends too.
+constexpr double kLossForASpare = 2;
+constexpr double kLossForATree = 0.4;
+// A lost zone's traffic seldom fits whole. Ports are compared with this share of it, since overfull ones look alike.
+constexpr double kShareAfterALoss = 0.3;
+// With more trees, for each switch that lies on a device's ways to all of its hosts. The derived ones seldom offer a
+// choice, and then at the price of chains.
+constexpr double kCommonSwitchCost = 30;
 // The servers whose ways are compared for one device: the cheapest ones, and the cheapest in other zones. Those
 // must be spread, since a lost room needs the trunks to all its neighbours.
 constexpr std::size_t kNearCandidates = 24;
 constexpr std::size_t kFarCandidates = 16;
 constexpr std::size_t kFarCandidatesInAZone = 4;
+// They are looked for among the nearest servers: so many that can run the device's stage, in so many zones.
+constexpr std::size_t kServersInSight = 100;
+constexpr std::size_t kZonesInSight = 3;
 // The first pass places the first devices in an empty plant. Each further one places every device beside all others.
 constexpr int kPasses = 4;
 
@@ -56,23 +66,33 @@ struct Cable {
   TreeIndex tree = 0;
 };
 
-// The plant in which each of those cables is in all trees, so that its ways show what each tree would give.
-Layout with_all_trees(const Plant& plant, std::span<const Cable> cables) {
-  TreeList all{std::vector<TreeIndex>(plant.trees().count())};
-  std::iota(all.numbers.begin(), all.numbers.end(), 0);
-  Layout layout = plant.layout();
-  for (const Cable& cable : cables) layout.links[cable.port.link].trees = all;
+// The plant in which each of those cables is in all trees that any on its switch may have, so that its ways show what
+// each tree would give.
+Layout with_all_trees(Layout layout, std::span<const Cable> cables) {
+  absl::flat_hash_map<NodeIndex, TreeSet> by_switch;
+  for (const Cable& cable : cables) by_switch[cable.port.to] |= cable.allowed;
+  for (const Cable& cable : cables) {
+    TreeList& all = layout.links[cable.port.link].trees.emplace();
+    const TreeSet& trees = by_switch[cable.port.to];
+    for (std::size_t tree = 0; tree < kMaxTrees; ++tree) {
+      if (trees[tree]) all.numbers.push_back(tree);
+    }
+  }
   return layout;
 }
 
 // Gives each cable the tree, and its device the hosts, that are near and have the least to do so far.
 class Placement {
  public:
-  // It keeps the devices' hosts in `nodes`.
-  Placement(const Plant& plant, std::span<const Cable> cables, const std::vector<Demand>& demands,
-            std::vector<Node>& nodes)
-      : plant_(with_all_trees(plant, cables)), demands_(demands), nodes_(nodes), ports_(plant_), hosts_(nodes.size()) {
-    for (NodeIndex node = 0; node < nodes.size(); ++node) {
+  // It keeps the devices' hosts in the layout's nodes.
+  Placement(std::span<const Cable> cables, const std::vector<Demand>& demands, bool has_more_trees, Layout& layout)
+      : plant_(with_all_trees(layout, cables)),
+        demands_(demands),
+        common_switch_cost_(has_more_trees ? kCommonSwitchCost : 0),
+        nodes_(layout.nodes),
+        ports_(plant_),
+        hosts_(nodes_.size()) {
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
       for (const Plant::Port& port : plant_.ports(node))
         hosts_[node].card_mbps = std::max(hosts_[node].card_mbps, plant_.links()[port.link].mbps);
       book_hosts(node, 1);
@@ -81,30 +101,30 @@ class Placement {
 
   // The cable must not be booked.
   void choose(Cable& cable) {
-    crowding_.clear();
+    crowding_.erase(crowding_.begin(), crowding_.end());  // unlike clear(), this keeps the memory
     const std::vector<Offer> offers = offers_to(cable);
     const auto is_reached_first = [&](const Offer& one) {
       return way_in(*one.ways, lowest_of(cable.allowed)) != nullptr;
     };
+    ++choices_;
     std::optional<std::pair<std::ptrdiff_t, double>> least;
+    std::vector<Offer> own;
     for (std::size_t tree = 0; tree < plant_.trees().count(); ++tree) {
       if (!cable.allowed[tree]) continue;
-      std::vector<Offer> own;
+      own.clear();
       for (Offer offer : offers) {
-        const Route* way = way_in(*offer.ways, tree);
-        if (way == nullptr) continue;
-        offer.cost += cost_of(cable, *way);
-        offer.crowding_as_spare = crowding_as_spare(cable, *way, offers.front().server, offer.server);
+        offer.way = way_in(*offer.ways, tree);
+        if (offer.way == nullptr) continue;
+        if (std::exchange(offer.way->priced_at, choices_) != choices_) offer.way->cost = cost_of(cable, *offer.way, {});
+        offer.cost += offer.way->cost;
         own.push_back(offer);
       }
       if (cable.hosts_wanted > 0) {
-        own = with_relief(demands_[cable.device], best_of(own, cable.hosts_wanted), own);
+        own = with_relief(cable, best_of(cable, own), own);
       } else if (std::ranges::count_if(own, is_reached_first) < std::ranges::count_if(offers, is_reached_first)) {
         continue;  // it would cut the device off from a host that the plant states
       }
-      std::pair<std::ptrdiff_t, double> cost{-std::ssize(own), 0};
-      for (std::size_t place = 0; place < own.size(); ++place)
-        cost.second += share_of_host(place, own.size()) * own[place].cost + own[place].crowding_as_spare;
+      const std::pair<std::ptrdiff_t, double> cost{-std::ssize(own), cost_of(cable, own)};
       if (least && cost >= *least) continue;
       least = cost;
       cable.tree = tree;
@@ -117,14 +137,16 @@ class Placement {
   // Adds with a sign of 1, and takes away with -1.
   void book(const Cable& cable, double sign) {
     if (cable.hosts_wanted > 0) book_hosts(cable.device, sign);
-    book_ways(cable, cable.tree, sign, ports_);
-    book_spare_way(cable, sign);
+    book_ways(cable, cable.tree, sign, ports_, {});
+    if (spare_of(cable.device))
+      book_ways(cable, cable.tree, sign, ports_, plant_.zone_of(nodes_[cable.device].hosts.front()));
   }
 
   // With each cable in the tree that it has, or else in the lowest that it may have.
   double fullest_trunk(std::span<const Cable> cables, bool is_as_chosen) {
     PortLoads loads(plant_);
-    for (const Cable& cable : cables) book_ways(cable, is_as_chosen ? cable.tree : lowest_of(cable.allowed), 1, loads);
+    for (const Cable& cable : cables)
+      book_ways(cable, is_as_chosen ? cable.tree : lowest_of(cable.allowed), 1, loads, {});
     double most = 0;
     for (LinkIndex link = 0; link < plant_.links().size(); ++link) {
       if (is_trunk(plant_.layout(), plant_.links()[link]))
@@ -141,19 +163,21 @@ class Placement {
     double lanes = 0;
   };
   struct Route {
-    std::vector<ResourceIndex> links;  // from a device's switch to a server
-    TreeSet trees;                     // in which it is the routed way
+    std::vector<ResourceIndex> links;     // from a device's switch to a server
+    TreeSet trees;                        // in which it is the routed way
+    mutable std::uint64_t priced_at = 0;  // the choice for which `cost` holds
+    mutable double cost = 0;
   };
   using Routes = std::vector<Route>;
   struct Offer {
+    [[nodiscard]] bool is_fit() const { return cost < kUnfitHostCost / 2; }
+
     NodeIndex server = 0;
     double cost = 0;
     const Routes* ways = nullptr;
-    double crowding_as_spare = 0;
+    const Route* way = nullptr;  // in the tree that is being tried
   };
-  // What a port or a server gets on top of its usual load while that zone is lost.
-  template <typename Index, typename Load>
-  using ByLostZone = absl::flat_hash_map<std::pair<std::uint32_t, Index>, Load>;
+  using Switches = absl::InlinedVector<NodeIndex, 8>;
 
   static const Route* way_in(const Routes& routes, std::size_t tree) {
     const auto found = std::ranges::find_if(routes, [&](const Route& route) { return route.trees[tree]; });
@@ -202,9 +226,15 @@ class Placement {
       return offers;
     }
     std::vector<std::pair<double, Offer>> all;
-    for (const auto& [server, trunks] : servers_behind(cable.port.to)) {
+    std::size_t fit = 0;
+    absl::flat_hash_map<std::uint32_t, std::size_t> in_zone;
+    for (int furthest = 0; const auto& [server, trunks] : servers_behind(cable.port.to)) {
+      if (std::exchange(furthest, trunks) < trunks && fit >= kServersInSight && in_zone.size() >= kZonesInSight) break;
       const double cost = cost_of(demands_[cable.device], server, {});
       all.emplace_back(cost + trunks, Offer{server, cost});
+      if (!all.back().second.is_fit()) continue;
+      ++fit;
+      in_zone.try_emplace(plant_.zone_of(server));
     }
     if (all.empty()) return offers;
     const auto rank_of = [](const auto& one) { return std::pair(one.first, one.second.server); };
@@ -217,7 +247,6 @@ class Placement {
     }
     std::ranges::sort(all, {}, rank_of);
     std::size_t far = 0;
-    absl::flat_hash_map<std::uint32_t, std::size_t> in_zone;
     for (auto& [rank, offer] : all) {
       const std::uint32_t zone = plant_.zone_of(offer.server);
       const bool is_far = !offers.empty() && zone != plant_.zone_of(offers.front().server);
@@ -234,21 +263,63 @@ class Placement {
     return offers;
   }
 
-  // If all others are in one zone, the last one is to outlast that.
-  [[nodiscard]] std::vector<Offer> best_of(std::vector<Offer> offers, std::size_t count) const {
-    std::ranges::sort(offers, {}, [](const Offer& one) { return std::pair(one.cost, one.server); });
-    if (offers.size() <= count) return offers;
-    const auto last = offers.begin() + static_cast<std::ptrdiff_t>(count) - 1;
-    const auto is_near = [&](const Offer& one) {
-      return plant_.zone_of(one.server) == plant_.zone_of(offers.front().server);
-    };
-    const auto far = std::ranges::min_element(last, offers.end(), {}, [&](const Offer& one) {
-      return std::pair(is_near(one), one.cost + one.crowding_as_spare);
-    });
-    if (count > 1 && std::all_of(offers.begin(), last, is_near) && far->cost < last->cost + kUnfitHostCost / 2)
-      *last = *far;
-    offers.resize(count);
-    return offers;
+  // The switches that lie on all those ways, but for the device's own.
+  [[nodiscard]] Switches common_to(std::span<const Offer> hosts) const {
+    Switches common;
+    for (const ResourceIndex link : hosts.empty() ? std::span<const ResourceIndex>() : hosts.front().way->links) {
+      const auto passes = [&](const Offer& one) { return is_on(*one.way, plant_.to(link)); };
+      if (plant_.is_passive(plant_.to(link)) && std::ranges::all_of(hosts, passes)) common.push_back(plant_.to(link));
+    }
+    return common;
+  }
+
+  [[nodiscard]] bool is_on(const Route& way, NodeIndex node) const {
+    return std::ranges::any_of(way.links, [&](ResourceIndex link) { return plant_.to(link) == node; });
+  }
+
+  [[nodiscard]] double cost_beside(const Switches& common, const Offer& host) const {
+    const auto shared = std::ranges::count_if(common, [&](NodeIndex node) { return is_on(*host.way, node); });
+    return host.cost + common_switch_cost_ * static_cast<double>(shared);
+  }
+
+  // What it costs that the host gets all of the device's traffic when the zone of the first is lost.
+  double cost_as_spare(const Cable& cable, const Offer& first, const Offer& spare) {
+    const std::uint32_t zone = plant_.zone_of(first.server);
+    return zone == plant_.zone_of(spare.server) ? 0 : cost_of(cable, *spare.way, zone);
+  }
+
+  double cost_of(const Cable& cable, std::span<const Offer> hosts) {
+    if (hosts.empty()) return 0;
+    double cost = cable.hosts_wanted == 0 ? 0 : kLossForATree * cost_as_spare(cable, hosts.front(), hosts.back());
+    if (hosts.size() > 1) cost += common_switch_cost_ * static_cast<double>(common_to(hosts).size());
+    for (std::size_t place = 0; place < hosts.size(); ++place)
+      cost += share_of_host(place, hosts.size()) * hosts[place].cost;
+    return cost;
+  }
+
+  // The first is the cheapest, and the last is to outlast its zone. Each keeps off the switches that all others need.
+  std::vector<Offer> best_of(const Cable& cable, std::vector<Offer> offers) {
+    std::vector<Offer> best;
+    while (best.size() < cable.hosts_wanted && !offers.empty()) {
+      const Switches common = common_to(best);
+      const auto rank_of = [&](const Offer& one) {
+        const double cost = cost_beside(common, one);
+        if (best.size() != 1) return std::pair(cost, one.server);
+        const bool is_near = plant_.zone_of(one.server) == plant_.zone_of(best.front().server);
+        return std::pair(
+            cost + (is_near ? kUnfitHostCost / 4 : kLossForASpare * cost_as_spare(cable, best.front(), one)),
+            one.server);
+      };
+      auto next = offers.begin();
+      auto least = rank_of(*next);
+      for (auto one = next + 1; one != offers.end(); ++one) {
+        if (one->cost > least.first) continue;
+        if (const auto rank = rank_of(*one); rank < least) std::tie(next, least) = std::tie(one, rank);
+      }
+      best.insert(best.size() < 2 ? best.end() : best.end() - 1, *next);
+      offers.erase(next);
+    }
+    return best;
   }
 
   [[nodiscard]] double cost_of(const Demand& demand, NodeIndex server, const HostLoad& more) const {
@@ -268,19 +339,20 @@ class Placement {
   // A sink gets the hosts that can run its tightest loop, but serves other chains too. If those hosts ran out of
   // processor time, all would be refused. So where they are busy, it gets one that the loops leave alone. The last
   // stays, since it outlasts the zone of the first.
-  [[nodiscard]] std::vector<Offer> with_relief(const Demand& demand, std::vector<Offer> best,
+  [[nodiscard]] std::vector<Offer> with_relief(const Cable& cable, std::vector<Offer> best,
                                                std::span<const Offer> all) const {
-    const auto is_unfit = [](const Offer& one) { return one.cost > kUnfitHostCost / 2; };
+    const Demand& demand = demands_[cable.device];
     const auto is_busy = [&](const Offer& one) {
-      return !is_unfit(one) && hosts_[one.server].mbps > kBusyHost * hosts_[one.server].card_mbps;
+      return one.is_fit() && hosts_[one.server].mbps > kBusyHost * hosts_[one.server].card_mbps;
     };
     if (demand.sent_mbps > 0 || !demand.kept.empty() || best.size() < 3 || !std::ranges::all_of(best, is_busy))
       return best;
-    std::optional<Offer> relief;
-    for (const Offer& one : all) {
-      if (is_unfit(one) && (!relief || one.cost < relief->cost)) relief = one;
-    }
-    if (relief) best[best.size() - 2].server = relief->server;
+    const Switches common = common_to(std::array{best.front(), best.back()});
+    Offer relief =
+        std::ranges::min(all, {}, [&](const Offer& one) { return std::pair(one.is_fit(), cost_beside(common, one)); });
+    if (relief.is_fit()) return best;
+    relief.cost = std::fmod(relief.cost, kUnfitHostCost);
+    best[best.size() - 2] = relief;
     return best;
   }
 
@@ -289,37 +361,25 @@ class Placement {
     const Demand& demand = demands_[device];
     const double mbps = std::max(is_sent ? demand.sent_mbps : demand.received_mbps, 0.1);
     const double frame = std::clamp<double>(demand.largest_bytes.value_or(0), 100, plant_.layout().packets.mtu);
-    return {mbps, frame + mbps / 8 * (static_cast<double>(send_window_us(plant_, device)) + kUsualLagUs)};
+    return {mbps, frame + mbps / 8 * static_cast<double>(send_window_us(plant_, device))};
   }
 
   // It goes by the device's busier direction.
-  double cost_of(const Cable& cable, const Route& way) {
+  double cost_of(const Cable& cable, const Route& way, PortLoads::Loss loss) {
     const Demand& demand = demands_[cable.device];
     const bool is_sent = demand.sent_mbps >= demand.received_mbps;
     const PortLoads::Stream stream = stream_of(cable.device, is_sent).times(0.5);
     double crowding = 0;
+    std::size_t place = 0;
     for (ResourceIndex before = cable.port.out; const ResourceIndex link : way.links) {
+      const std::size_t passed = is_sent ? ++place : way.links.size() - place++;
       const auto [port, input] = is_sent ? std::pair(link, before) : std::pair(opposite(before), opposite(link));
-      const auto [known, is_new] = crowding_.try_emplace(std::pair(port, input));
-      if (is_new) known->second = ports_.crowding(port, input, stream);
+      const auto [known, is_new] = crowding_.try_emplace({port, input, loss.value_or(UINT32_MAX)});
+      if (is_new) known->second = ports_.crowding(port, input, stream.after(passed), loss);
       crowding += known->second;
       before = link;
     }
     return static_cast<double>(way.links.size()) + crowding * (demand.is_small(plant_) ? kCrowdingForSmall : 1);
-  }
-
-  // What the way to `spare` adds to the usual load is little, but it carries all at once when the zone of `first` is
-  // lost.
-  [[nodiscard]] double crowding_as_spare(const Cable& cable, const Route& way, NodeIndex first, NodeIndex spare) const {
-    if (plant_.zone_of(first) == plant_.zone_of(spare)) return 0;
-    const Demand& demand = demands_[cable.device];
-    double most = 0;
-    for (const ResourceIndex link : way.links) {
-      const ResourceIndex port = demand.sent_mbps >= demand.received_mbps ? link : opposite(link);
-      const auto more = spare_mbps_.find(std::pair(plant_.zone_of(first), port));
-      if (more != spare_mbps_.end()) most = std::max(most, more->second / ports_.room_mbps(port));
-    }
-    return kFullSpareWayCost * most * most;
   }
 
   // The device's last host, if it alone outlasts the zone of the first.
@@ -328,19 +388,6 @@ class Placement {
     const auto far = std::ranges::find_if(
         hosts, [&](NodeIndex host) { return plant_.zone_of(host) != plant_.zone_of(hosts.front()); });
     return hosts.end() - far == 1 ? std::optional(*far) : std::nullopt;
-  }
-
-  void book_spare_way(const Cable& cable, double sign) {
-    const std::optional<NodeIndex> spare = spare_of(cable.device);
-    const Route* way = spare ? way_in(routes_to(cable, *spare), cable.tree) : nullptr;
-    if (way == nullptr) return;
-    const std::uint32_t zone = plant_.zone_of(nodes_[cable.device].hosts.front());
-    for (const ResourceIndex link : way->links) {
-      // Within its own zone, the device's traffic only takes the place of what it had there.
-      if (plant_.zone_of(plant_.to(link)) == plant_.zone_of(cable.device)) continue;
-      spare_mbps_[{zone, link}] += sign * stream_of(cable.device, true).mbps;
-      spare_mbps_[{zone, opposite(link)}] += sign * stream_of(cable.device, false).mbps;
-    }
   }
 
   void book_hosts(NodeIndex device, double sign) {
@@ -357,31 +404,35 @@ class Placement {
     }
   }
 
-  void book_ways(const Cable& cable, TreeIndex tree, double sign, PortLoads& loads) {
+  void book_ways(const Cable& cable, TreeIndex tree, double sign, PortLoads& loads, PortLoads::Loss loss) {
     const std::vector<NodeIndex>& hosts = nodes_[cable.device].hosts;
     for (std::size_t place = 0; place < hosts.size(); ++place) {
       const Route* way = way_in(routes_to(cable, hosts[place]), tree);
       if (way == nullptr) continue;
       std::vector<ResourceIndex> links{cable.port.out};
       links.insert(links.end(), way->links.begin(), way->links.end());
-      const double share = sign * share_of_host(place, hosts.size());
-      loads.add(links, stream_of(cable.device, true).times(share));
+      double share = sign * share_of_host(place, hosts.size());
+      if (loss) share = (place + 1 == hosts.size() ? sign * kShareAfterALoss : 0) - share;
+      loads.add(links, stream_of(cable.device, true).times(share), loss);
       std::ranges::reverse(links);
       std::ranges::transform(links, links.begin(), opposite);
-      loads.add(links, stream_of(cable.device, false).times(share));
+      loads.add(links, stream_of(cable.device, false).times(share), loss);
     }
   }
 
   const Plant plant_;
   const std::vector<Demand>& demands_;
+  double common_switch_cost_;
   std::vector<Node>& nodes_;
   PortLoads ports_;
-  ByLostZone<ResourceIndex, double> spare_mbps_;
-  ByLostZone<NodeIndex, HostLoad> spare_hosts_;
+  // What a server gets on top of its usual load while a zone is lost.
+  absl::flat_hash_map<std::pair<std::uint32_t, NodeIndex>, HostLoad> spare_hosts_;
   std::vector<HostLoad> hosts_;                                                     // by node
   absl::node_hash_map<std::pair<NodeIndex, NodeIndex>, Routes> routes_;             // by switch and server
   absl::flat_hash_map<NodeIndex, std::vector<std::pair<NodeIndex, int>>> servers_;  // by switch
-  absl::flat_hash_map<std::pair<ResourceIndex, ResourceIndex>, double> crowding_;  // for the cable that is being placed
+  // By port, input and lost zone, for the cable that is being placed.
+  absl::flat_hash_map<std::tuple<ResourceIndex, ResourceIndex, std::uint32_t>, double> crowding_;
+  std::uint64_t choices_ = 0;
 };
 
 // Those of the devices that have hosts or are to get some. The largest go first, since the small ones can even out what
@@ -405,10 +456,32 @@ std::vector<Cable> cables_of(const Plant& plant, const std::vector<Demand>& dema
   return cables;
 }
 
-void give_hosts_and_trees(const Plant& plant, const std::vector<Demand>& demands, std::size_t hosts,
-                          Assignment& result) {
+// For the cables that state no tree. Each may then have the plant's own, or the one that was added for it.
+void add_trees(const Plant& plant, std::span<Cable> cables, bool is_wanted, Assignment& result) {
+  std::vector<NodeIndex> devices;
+  for (const Cable& cable : cables) {
+    const bool has_a_spare = std::max(cable.hosts_wanted, plant.nodes()[cable.device].hosts.size()) > 1;
+    if (has_a_spare && !plant.links()[cable.port.link].trees) devices.push_back(cable.device);
+  }
+  const std::vector<Fork> forks = forks_without_tree(plant, devices);
+  FurtherTrees further = with_trees_for(plant, is_wanted ? forks : std::span<const Fork>());
+  result.layout = std::move(further.layout);
+  for (const Fork& fork : forks) result.forks_without_tree += further.of_switch.contains(fork.switches.front()) ? 0 : 1;
+  for (Cable& cable : cables) {
+    if (plant.links()[cable.port.link].trees) continue;
+    cable.allowed >>= kMaxTrees - plant.trees().count();
+    if (const auto own = further.of_switch.find(cable.port.to); own != further.of_switch.end()) {
+      cable.allowed.set(own->second);
+      result.added_trees = std::max<std::size_t>(result.added_trees, own->second + 1 - plant.trees().count());
+    }
+  }
+}
+
+void give_hosts_and_trees(const Plant& plant, const std::vector<Demand>& demands, Wishes wishes, Assignment& result) {
+  const std::size_t hosts = wishes.hosts;
   std::vector<Cable> cables = cables_of(plant, demands, hosts);
-  Placement placement(plant, cables, demands, result.layout.nodes);
+  add_trees(plant, cables, wishes.more_trees, result);
+  Placement placement(cables, demands, wishes.more_trees, result.layout);
   for (int pass = 0; pass < kPasses; ++pass) {
     for (std::span rest = cables; !rest.empty();) {
       // A device's cables are placed together, since new hosts change the ways of them all.
@@ -459,11 +532,11 @@ std::vector<SpecPtr> chains_of(std::span<const Event> scenario) {
   return chains;
 }
 
-Assignment assign(const Plant& plant, std::span<const SpecPtr> chains, int hosts) {
+Assignment assign(const Plant& plant, std::span<const SpecPtr> chains, Wishes wishes) {
   Assignment result{.layout = plant.layout()};
   if (!plant.has_segments()) return result;
   const std::vector<Demand> demands = demands_of(plant, chains);
-  give_hosts_and_trees(plant, demands, hosts, result);
+  give_hosts_and_trees(plant, demands, wishes, result);
   if (plant.layout().packets.has_small_class()) give_classes(plant, demands, result);
   return result;
 }
