@@ -34,7 +34,9 @@ class LightAgent {
     now_ = now;
     next_poll_ = first_poll_;
     if (now < first_poll_) return {};
-    const bool is_at_rest = session_.is_served() && !session_.expects_table() && starts_.empty();
+    // The ticks of thousands that stand in line would take the cores from their own handshakes.
+    const bool is_at_rest =
+        !session_.is_heard() || (session_.is_served() && !session_.expects_table() && starts_.empty());
     const Micros tick = micros(is_at_rest ? timers::kHeartbeatEvery / 2 : timers::kTick);
     next_poll_ = now + tick - (now - first_poll_) % tick;
     if (serving() && std::exchange(seen_, shared_.stops_and_starts.load()) != seen_) look_at_links();

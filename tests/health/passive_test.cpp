@@ -358,6 +358,20 @@ TEST_F(PassiveRing, ALeaderThatHasJustStartedKeepsTheVerdictsAndAddsNone) {
   }
 }
 
+TEST_F(PassiveRing, K25ServersThatDieAsTheControllersRestartGetNoLeaseIfAllWitnessesMissThem) {
+  PassiveRig& rig = start();
+  rig.out_of_touch = {server(2)};
+  rig.restart_leader();
+  rig.pass(800ms);
+  EXPECT_EQ(rig.node(server(2)), Condition::healthy) << "it may be in line";
+  rig.out_of_touch.clear();
+  rig.pass(1s);
+  rig.broken = {node_part(server(0)), node_part(server(3))};
+  rig.restart_leader();
+  rig.pass(450ms);
+  EXPECT_EQ(rig.ever_silent, rig.broken) << rig.story;
+}
+
 // Two servers can only tell which half of their ring is cut.
 TEST(TwoServersOnARing, CloseEveryPartThatMayBeAtFaultButFailOnlyTheWaysThatSurelyAre) {
   Cabling cabling;

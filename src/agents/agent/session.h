@@ -21,6 +21,8 @@ class Session {
 
   // Whether it has had a Table from the controller that it subscribes to, and so follows the ledger.
   [[nodiscard]] bool current() const { return stage_ == Stage::current; }
+  // Some controller has answered on its present connection.
+  [[nodiscard]] bool is_heard() const;
   // Its controller answers, and has a current ledger.
   [[nodiscard]] bool is_served() const { return served_ && !cut_; }
   // That controller has also answered its last heartbeat.
@@ -95,7 +97,6 @@ class Session {
   // `preferred` says that it comes before its own in this agent's order.
   [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
   [[nodiscard]] Duration stretched(Duration duration) const;
-  [[nodiscard]] bool is_heard() const;
   [[nodiscard]] bool gives_head_start(HostTime now) const;
   [[nodiscard]] Duration pause_before_dial(const Line& line) const;
   void dial(HostTime now, Output& output);

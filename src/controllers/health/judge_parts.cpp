@@ -702,18 +702,22 @@ class Evaluation {
                             : is_silent(was.condition) ? was.since
                                                        : evidence_.roll_called();
     const Duration silence = now_ - since;
-    // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
-    // That ends when their word is final, unless it is this controller that has been away.
-    if (is_awaited(node) && !(absence_of(node) == Condition::failed && evidence_.has_heard_since_own_absence(node)))
-      return is_silent(absence_of(node)) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
+    if (is_awaited(node) && !is_informed() && !is_silent(absence_of(node))) return was;
 
     const bool island = fell_silent_with_most_of_the_plant(node);
     // If the controllers may be the island, only the word of a node's own witnesses counts.
     // So too while it may only be on its way here, after the controller that relayed it has gone.
-    const bool may_be_in_line = evidence_.may_be_in_line(node, now_) && (last.exists() || !is_missed_on_a_way(node));
+    const bool has_only_witnesses = !last.exists() && is_missed_on_a_way(node);
+    const bool may_be_in_line = evidence_.may_be_in_line(node, now_) && !has_only_witnesses;
     const bool may_wait = (may_be_in_line || may_be_changing_controller(node)) && !is_silent(was.condition);
     const bool goes_by_paths = is_informed() && !may_wait && (!island || is_on_a_switch_that_works(node));
     const Condition path = goes_by_paths ? path_to(node).value_or(absence_of(node)) : absence_of(node);
+    // Its word may be waiting to be read. If all its neighbours miss it, it takes no grant, but its chains stay.
+    // That ends when their word is final, unless it is this controller that has been away. Ways have no verdicts that
+    // would move the chains, as cables do. So after a restart their witnesses' word counts for the node.
+    if (is_awaited(node) && !(has_only_witnesses && is_silent(path)) &&
+        !(absence_of(node) == Condition::failed && evidence_.has_heard_since_own_absence(node)))
+      return is_silent(absence_of(node)) && !is_silent(was.condition) ? Verdict{Condition::unreachable, since} : was;
     if (is_silent(path)) {
       const Condition floor = has_lease(node) ? Condition::suspect : silence_of(was.condition);
       return {std::max(floor, std::min(path, condition_after(silence))), last_sign_of_life(node, since)};
