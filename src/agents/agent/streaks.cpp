@@ -35,8 +35,11 @@ void Streaks::add(const carrier::TurnEnd& turn, Micros now) {
   if (!goes_on || record.streak.is_good != is_good || is_excused) {
     keep_if_long(record);
     const Streak last = record.streak;
+    const bool begins_anew = !goes_on || record.is_long_failure() || record.is_excused;
+    const Micros new_from_us = begins_anew ? turn.release_us : record.new_from_us;
     record = {{turn.chain, turn.release_us, turn.release_us, is_good, false, turn.stage,
                last.is_good ? last.from_us : last.good_from_us, last.is_good ? last.until_us : last.good_until_us}};
+    record.new_from_us = new_from_us;
   }
   record.streak.until_us = std::max(record.streak.until_us, turn.release_us);
   ++record.frames;
@@ -102,7 +105,7 @@ std::vector<Streak> Streaks::reports(Micros now) {
   reports.reserve(ended_.size());
   for (const Record& record : ended_) reports.push_back(record.streak);
   for (const auto& [chain, record] : latest_) {
-    const bool is_new = record.streak.length_us() <= micros(timers::kPromise) + 2 * record.period_us;
+    const bool is_new = record.streak.until_us - record.new_from_us <= micros(timers::kPromise) + 2 * record.period_us;
     const bool matters = record.streak.is_good ? is_new && record.goes_on(now) : record.is_long_failure();
     if (matters && reports.size() < kMostStreaks) reports.emplace_back(record.streak).goes_on = record.goes_on(now);
   }

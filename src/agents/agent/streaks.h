@@ -37,6 +37,9 @@ class Streaks {
   struct Record {
     Streak streak;
     std::uint64_t frames = 0;
+    // When the frames began to come here, or to do well after a long failure. A chance failure does not count: while a
+    // good streak is reported, each heartbeat must be sent in full.
+    Micros new_from_us = 0;
     Micros period_us = 0;
     Micros last_local_us = 0;
     bool is_excused = false;  // its one failure is put down to a spec that is on trial

@@ -311,8 +311,8 @@ bool Evidence::read(const Plant& plant, NodeIndex node, const Statement& stateme
     program.since_us = std::min(program.since_us - statement.source.ahead_us, sent_us);
   const bool changed = !say_the_same(last, word);
   for (const LinkReport& report : last.reports) {
-    const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
     if (report.state != LinkState::silent) continue;
+    const LinkReport* next = report.way ? word.report_on(*report.way) : word.report_on(report.link);
     if (next == nullptr) ended_silences_.emplace_back(sent_us - report.since_us);
     if (next == nullptr || next->state != LinkState::silent) last.regained_us = sent_us;
   }
@@ -356,7 +356,8 @@ bool Evidence::hear(const Plant& plant, std::uint64_t boot, const protocol::Hear
     // A stall at one end of a link, and then one at the other, make one long silence.
     last.is_behind = heartbeat.links.is_behind || heartbeat.links.surprise_us > 0;
     if (heartbeat.links.surprise_us > 0 && plant_time(sent_us) > dates_.last_surprise) {
-      if (plant_time(sent_us) - dates_.last_surprise >= timers::kStallsFade) dates_.first_surprise = plant_time(sent_us);
+      if (plant_time(sent_us) - dates_.last_surprise >= timers::kStallsFade)
+        dates_.first_surprise = plant_time(sent_us);
       dates_.last_surprise = plant_time(sent_us);
     }
     last.boot = boot;

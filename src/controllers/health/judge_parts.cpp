@@ -206,7 +206,7 @@ class Evaluation {
 
   void set_link(LinkIndex link, const Verdict& verdict) {
     links_[link] = verdict;
-    of_note_.insert({plant_.links()[link].a, plant_.links()[link].b});
+    if (is_silent(verdict.condition)) of_note_.insert({plant_.links()[link].a, plant_.links()[link].b});
   }
 
   // A host has pinged along that stretch in vain, but has never had enough answers to call that a silence.
@@ -403,7 +403,7 @@ class Evaluation {
         std::ranges::for_each(std::array{plant_.links()[link].a, plant_.links()[link].b}, look_at);
     }
     for (const KnownWay* way : passive_ != nullptr ? passive_->words.unwell() : std::span<const KnownWay* const>()) {
-      if (!way->is_stretch) std::ranges::for_each(way->ends, look_at);
+      if (!way->is_stretch && passive_->words.of(*way).is_silent()) std::ranges::for_each(way->ends, look_at);
     }
     for (const std::vector<NodeIndex>& agent : agents) note_absence(agent, missed(agent));
     find_missed_groups(std::move(agents));
