@@ -142,6 +142,20 @@ TEST(Together, OneCameraTooManyCostsNoFurtherOrderOfTheWhole) {
   EXPECT_LT(planner.search().effort().used(), 3 * alone.search().effort().used());
 }
 
+TEST(Together, OneCameraTooManyTakesNoOtherChainOffItsSuggestedGrants) {
+  ZonedWorks works(1, 100, 60);
+  for (std::size_t camera = 1; camera < 100; ++camera) works.ask(camera, camera % 9);
+  for (int count = 0; count < 6; ++count) works.ask(0, 5);
+  planner::Planner alone(works.plant);
+  const Placement suggested = one_by_one(alone, works.applicants);
+  ASSERT_TRUE(suggested.back().empty());
+  for (std::size_t index = 0; index < suggested.size(); ++index) works.applicants[index].grants = suggested[index];
+
+  planner::Planner planner(works.plant);
+  plan_together(planner, works.applicants, {}, works.progress);
+  EXPECT_EQ(works.placement(), suggested);
+}
+
 TEST(ZoneDrafts, LeaveOutOnlyWhatHasNoRoomInItsOwnZone) {
   ZonedWorks works(10, 110, 7);
   for (std::size_t camera = 0; camera < works.ends.size(); ++camera) {

@@ -125,17 +125,17 @@ class Search {
   bool search(const Order& hardest_first, const Order& given) {
     tried_.clear();
     random_ = {};
-    const bool any_suggested = std::ranges::any_of(applicants_, [](const auto& one) { return !one.grants.empty(); });
-    if (any_suggested && attempt(by_priority(hardest_first), true)) return true;
-    if (attempt(by_priority(hardest_first))) return true;
-    const Order promoted = promote_unplaced(by_priority(hardest_first));
-    if (attempt_rivals_first(by_priority(hardest_first))) return true;
+    const Order first = by_priority(hardest_first);
+    if (any_suggested_ && (attempt(first, true) || attempt_rivals_first(first))) return true;
+    if (attempt(first)) return true;
+    const Order promoted = promote_unplaced(first);
+    if (!any_suggested_ && attempt_rivals_first(first)) return true;
     // If all can fit, priority decides nothing and only narrows the search.
     if (attempt(hardest_first) || attempt(by_priority(given)) || attempt(given)) return true;
     // When too much is asked for, the hardest are the worst bargain.
     if (!options_.all_or_none && attempt(smallest_first(applicants_, given))) return true;
     if (scope_ == Scope::rivals_at_ports && !options_.all_or_none) return true;
-    const bool has_priorities = by_priority(hardest_first) != hardest_first;
+    const bool has_priorities = first != hardest_first;
     return improve(has_priorities ? hardest_first : promoted, false, plans_left_ / 8) || improve(promoted, true, 0);
   }
 
@@ -232,8 +232,8 @@ class Search {
     for (const std::uint32_t index : members) {
       if (last_[index].empty()) alone_[index] = Alone::refused;
     }
-    // A tie would otherwise have all of them booked once more.
-    if (merit_of(last_) == merit_of(best_)) std::tie(best_, last_is_best_) = std::pair(last_, true);
+    // A tie would otherwise have all of them booked once more, which only suggested grants are worth.
+    if (!any_suggested_ && merit_of(last_) == merit_of(best_)) std::tie(best_, last_is_best_) = std::pair(last_, true);
     return true;
   }
 
@@ -316,6 +316,7 @@ class Search {
   TogetherOptions options_;
   job_pool::Progress& progress_;
   Scope scope_;
+  bool any_suggested_ = std::ranges::any_of(applicants_, [](const Applicant& one) { return !one.grants.empty(); });
   std::int64_t plans_left_ = 0;
   std::vector<Alone> alone_;
   std::size_t most_seats_ = kMaxSeats;
