@@ -147,6 +147,15 @@ TEST_F(Pools, ARepairPlannerThatRestsDuringAFloodIsUpToDateWhenItIsNeeded) {
   for (int second = 0; second < 3; ++second) EXPECT_EQ(loads_in_a_second(10'000), 0) << "the leader's never rests";
 }
 
+TEST_F(Pools, NoJobQueuesBehindOneThatIsTakingLong) {
+  settle();
+  pool.submit({.lane = Lane::admission, .done = [](const Hold& /*hold*/) {}, .thread = 0});
+  std::ignore = pool.take_tasks(now);
+  EXPECT_EQ(pool.free_thread(Lane::admission), 0U);
+  std::ignore = pool.take_tasks(now + 10 * kMillisecond);
+  EXPECT_EQ(pool.free_thread(Lane::admission), 1U);
+}
+
 TEST_F(Pools, AResultIsWorthlessIfItWasAbandonedOrThePlantHasChanged) {
   for (const bool new_plant : {false, true}) {
     std::optional<Hold> result;

@@ -100,7 +100,7 @@ Setup read_setup(const Arguments& arguments) {
   if (arguments.has("--listen")) setup.listen = net::parse_address(arguments.text("--listen"), setup.listen.port);
   setup.membership.credentials.require_safe(setup.listen);
   const auto cores = static_cast<std::uint32_t>(usable_cores());
-  setup.threads = {.planners = std::min(cores / 3, 8U),
+  setup.threads = {.planners = std::min((cores + 1) / 3, 8U),
                    .agents = std::clamp(cores * 3 / 4, std::min(cores, 2U), 8U),
                    .handshakes = std::min(cores, 16U)};
   if (arguments.has("--planners")) setup.threads.planners = arguments.integer("--planners", 0, 64);

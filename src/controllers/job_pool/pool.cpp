@@ -67,13 +67,16 @@ WorkerIndex Pool::first_of(Lane lane) const {
 
 std::optional<std::size_t> Pool::free_thread(Lane lane, std::size_t affinity) const {
   const WorkerIndex first = first_of(lane);
+  std::optional<std::size_t> held_up;
   for (std::size_t next = 0; next < width(lane); ++next) {
     const std::size_t index = (affinity + next) % width(lane);
     const Thread& thread = threads_[first + index];
-    if (thread.backlog < kLongestQueue && static_cast<double>(thread.backlog) * thread.pace_us < kQueueFor)
-      return index;
+    if (thread.backlog >= kLongestQueue || static_cast<double>(thread.backlog) * thread.pace_us >= kQueueFor) continue;
+    // A search that ends in a refusal can take a thousand times as long as the usual one.
+    if (thread.backlog == 0 || static_cast<double>(now_ - thread.began) < kQueueFor) return index;
+    held_up = held_up.value_or(index);
   }
-  return std::nullopt;
+  return held_up;
 }
 
 ProgressPtr Pool::submit(Job job) {
@@ -117,6 +120,7 @@ void Pool::start_waiting() {
 
 void Pool::start(Job job, WorkerIndex worker) {
   if (!threads_[worker].loaded) load(worker);
+  if (threads_[worker].backlog == 0) threads_[worker].began = now_;
   threads_[worker].backlog += job.size;
   give(worker, task::Run{next_job_, std::move(job.work), job.wants_view ? view() : nullptr, job.progress});
   running_.emplace_hint(running_.end(), next_job_++, Running{std::move(job), worker, generation_});
@@ -128,7 +132,7 @@ void Pool::on_finished(Finished finished) {
   const Running running = std::move(node.mapped());
   Thread& thread = threads_[running.worker];
   thread.backlog -= running.job.size;
-  thread.used = now_;
+  thread.used = thread.began = now_;
   thread.followed = 0;
   thread.pace_us += (static_cast<double>(finished.took) / static_cast<double>(running.job.size) - thread.pace_us) / 32;
   if (finished.ending != Finished::Ending::returned) running.job.progress->abandoned = true;

@@ -96,6 +96,7 @@ class Pool {
     std::size_t unsent = 0;         // updates among its tasks
     std::size_t followed = 0;       // updates since its last job
     Micros used = 0;
+    Micros began = 0;  // its present job
   };
   struct Waiting {
     Job job;
