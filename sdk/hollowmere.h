@@ -83,6 +83,7 @@ struct hm_turn {
    * NULL in a word about the path; see `watches_path`. */
   const char* tag;
   size_t tag_length;
+  int may_have_skipped; /* beyond `skipped`, parts before this word may have had none, and nobody knows how many */
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
@@ -189,6 +190,10 @@ struct hm_agent_record {
   uint32_t missed, pace_kbps;
   uint32_t subject, tag_length;
   char tag[HM_TAG_BYTES + 8];
+  /* For a triggered chain's sink: this host has had so many `parts` for it in this `run`, with the word's own. A run
+   * before which any number may be missing begins with a count of 1. */
+  int64_t run;
+  uint64_t parts;
 };
 
 /* With HM_MADE, the frame lies in the page's room. HM_GAVE_UP is a part without one, and HM_HAD_NOTHING only asks for a
@@ -309,8 +314,10 @@ struct hm_program {
   int took_late;
   struct hm_long_answer_record next_answer; /* what is known of it so far */
   int64_t last_reset, told_reset;           /* the instances of those that a sink has got, and has been told of */
-  int64_t back_by_us;                       /* a sink that keeps up asks for its next result by then; or 0 */
-  int slow_for; /* so many more results, it counts that the sink has taken longer than a period */
+  int64_t run;
+  uint64_t parts;     /* these two as in the last word that had them */
+  int64_t back_by_us; /* a sink that keeps up asks for its next result by then; or 0 */
+  int slow_for;       /* so many more results, it counts that the sink has taken longer than a period */
   pid_t attached_by;
   int64_t clock_offset_us; /* or INT64_MIN if it is not known */
   int64_t retry_at_us;
@@ -730,6 +737,18 @@ static inline void hm_drop_if_overtaken_(struct hm_program* self) {
   self->taken = 0;
 }
 
+/* This also counts the words that were lost with an agent or a lease. */
+static inline void hm_count_skipped_(struct hm_program* self, const struct hm_agent_record* record,
+                                     struct hm_turn* turn) {
+  const uint64_t before = record->parts - (record->subject == HM_OF_PART);
+  const int goes_on = record->run != 0 && record->run == self->run;
+  turn->skipped = goes_on ? (uint32_t)(before - self->parts) : record->skipped;
+  turn->may_have_skipped = record->run != 0 && !goes_on && before != record->skipped;
+  if (record->run == 0) return;
+  self->run = record->run;
+  self->parts = record->parts;
+}
+
 static inline void hm_read_(struct hm_program* self, const struct hm_agent_record* record, struct hm_turn* turn) {
   const int is_good = record->cause == HM_OK || record->cause == HM_NOTHING;
   const int64_t now_us = record->kind == HM_RESULT ? hm_now_us() : 0;
@@ -749,7 +768,7 @@ static inline void hm_read_(struct hm_program* self, const struct hm_agent_recor
   if (self->took_late && record->output_capacity > 0) *(volatile char*)turn->output = 1;
   turn->cause = self->took_late ? HM_LATE : (enum hm_cause)record->cause;
   turn->stage = record->stage;
-  turn->skipped = record->skipped;
+  hm_count_skipped_(self, record, turn);
   turn->origin_count = record->origin_count;
   turn->origins_offset = record->origins_offset;
   turn->lease_us = hm_lease_of_(self, record);

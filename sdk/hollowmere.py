@@ -47,7 +47,7 @@ _LONGEST_NAME_PART = 250  # bytes; a file's name has at most 255
 _ATTACH_RECORD = struct.Struct("=IIII256s256s")
 _ANSWER_HEAD, _ANSWER_REST = struct.Struct("=IIQ"), struct.Struct("=QIIQq")  # a short one ends with its length
 _READY_RECORD = struct.Struct("=IIqQ")
-_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqIIII72s")
+_AGENT_RECORD = struct.Struct("=IIiIQqqqqQQQQ256sQIIQQQQQQQQqqIIII72sqQ")
 _PUSH_RECORD, _SOURCE_PAGE = struct.Struct("=IIQqQ64s64s"), struct.Struct("=qqQQQII")
 _TAG_BYTES = _RECIPE_BYTES = 64
 _PUSH_PATIENCE_S, _WARN_EVERY_S = 2, 10
@@ -108,6 +108,8 @@ class _Record(NamedTuple):
     subject: int
     tag_length: int
     tag: bytes
+    run: int
+    parts: int
 
 
 class _Page(NamedTuple):
@@ -528,6 +530,7 @@ class Result(_Instance):
     hop: str | None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     stage: int | None  # the one at fault: 0 is the source and 1 the first stage
     skipped: int  # words left out just before this one: the sink was too slow for them, or a part's tag was lost
+    may_have_skipped: bool  # beyond those, parts before this word may have had none, and nobody knows how many
     state_reset: bool  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
@@ -543,7 +546,7 @@ class Result(_Instance):
         self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
         self.stage = record.stage if record.stage >= 0 else None
         self.taken_us = None if self.cause and record.subject != _OF_PART else self.taken_us
-        self.state_reset = False
+        self.state_reset = self.may_have_skipped = False
 
     @property
     def made_by(self) -> list[tuple[str, str]]:
@@ -634,6 +637,7 @@ class Program(Generic[_Item]):
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
         self._last_reset = self._told_reset = 0  # the instances of those that a sink has got, and has been told of
+        self._run = self._parts = 0  # as in the last word that had them
         _programs.add(self)
 
     def __iter__(self) -> Iterator[_Item]:
@@ -725,7 +729,18 @@ class Program(Generic[_Item]):
         self._last_reset = result._record.state_since or self._last_reset
         if not result.cause:
             result.state_reset, self._told_reset = self._last_reset != self._told_reset, self._last_reset
+        if result._record.run:
+            self._count_skipped(result, result._record)
         return items
+
+    def _count_skipped(self, result: Result, record: _Record) -> None:
+        """This also counts the words that were lost with an agent or a lease."""
+        before = record.parts - (record.subject == _OF_PART)
+        if record.run == self._run:
+            result.skipped = before - self._parts
+        else:
+            result.may_have_skipped = before != result.skipped
+        self._run, self._parts = record.run, record.parts
 
     def close(self) -> None:
         """Leaves the agent. A later next() attaches again."""

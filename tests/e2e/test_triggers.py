@@ -1,4 +1,5 @@
 """Triggered chains with real processes, through both SDKs. tests/simulation/parts_test.cpp judges their times."""
+import collections
 import itertools
 import json
 import os
@@ -53,6 +54,7 @@ int main(void) {
   sink.watches_path = 1;
   for (;;) {
     if (!hm_next(&sink, &word, -1)) continue;
+    if (word.may_have_skipped) puts("unknown");
     printf("%s %s %d %.*s\n", word.tag ? word.tag : "path", hm_cause_name(word.cause), word.taken_us != 0,
            (int)word.input_length, (const char*)word.input);
     fflush(stdout);
@@ -111,15 +113,17 @@ class Programs(harness.TestCase):
             if word := sink.next(0.05):
                 content, params = (None, None) if word.cause else json.loads(bytes(word.payload))
                 self.entries["part"].append({
-                    "chain": "c", "node": "plc-1", "pid": 1, "tag": word.tag.decode(), "cause": word.cause,
-                    "skipped": word.skipped, "content": content, "params": params, "taken_us": word.taken_us,
-                    "deadline_us": word.deadline_us - word.taken_us, "age_us": 0})
+                    "chain": "c", "node": "plc-1", "host": "", "at": time.monotonic(), "tag": word.tag.decode(),
+                    "cause": word.cause, "skipped": word.skipped, "may_have_skipped": word.may_have_skipped,
+                    "content": content, "params": params, "taken_us": word.taken_us,
+                    "deadline_us": word.deadline_us - word.taken_us})
         sink.close()
 
     def push(self, recipe=None, size=100):
         tag, taken_us = str(next(self.numbers)), hollowmere.now_us()
-        if self.source.push(tag.encode().ljust(size), taken_us, tag.encode(), recipe):
-            self.entries["push"].append({"chain": "c", "tag": tag, "taken_us": taken_us})
+        is_taken = self.source.push(tag.encode().ljust(size), taken_us, tag.encode(), recipe)
+        self.entries["push"].append({"chain": "c", "tag": tag, "taken_us": taken_us, "host": "",
+                                     "is_taken": is_taken or (None if self.source.problem else False)})
         return tag
 
     def push_until(self, cause, **options):
@@ -134,12 +138,16 @@ class Programs(harness.TestCase):
 
     def require_one_word_for_each_part(self):
         self.push_until(None)
-        history = SimpleNamespace(entries={kind: list(entries) for kind, entries in self.entries.items()})
+        history = SimpleNamespace(entries={kind: list(entries) for kind, entries in self.entries.items()},
+                                  cases=collections.Counter())
         self.assertEqual([found.message for rule in parts.RULES for found in rule(history)], [])
         words = history.entries["part"]
-        self.assertEqual(history.entries["push"][words[0]["skipped"]]["tag"], words[0]["tag"])
-        history.entries["part"] = [words[0], {**words[-1], "skipped": 0, "content": "another"}, words[0]]
-        self.assertEqual([bool(list(rule(history))) for rule in parts.RULES], [not words[-1]["cause"], True])
+        self.assertEqual([word["may_have_skipped"] for word in words], [True] + [False] * (len(words) - 1))
+        told = sum(1 + word["skipped"] for word in words)
+        wait_for(lambda: self.cluster.get("/v1/delivery")["chains"][0].get("parts", 0) >= told, "the count of parts")
+        [counts] = self.cluster.get("/v1/delivery")["chains"]
+        self.assertLessEqual(counts["parts"], len(self.entries["push"]))
+        self.assertLessEqual(counts["parts_on_time"], sum(not word["cause"] for word in self.entries["part"]) + 1)
 
     def test_each_part_has_its_tag_and_its_recipe_and_a_bad_one_is_refused(self):
         self.run_in_python()
@@ -194,6 +202,7 @@ class Programs(harness.TestCase):
         wait_for(lambda: "none failed 1 " in lines("sink"), "a part without a picture")
         for line, words in zip(lines("source"), ["longer than 64", "no such recipe", "clock", "larger"], strict=True):
             self.assertIn(words, line)
+        self.assertEqual(lines("sink").count("unknown"), 1)
         source.kill()
         wait_for(lambda: "path absent 0 " in lines("sink")[-1:], "the sink to hear that the source has gone")
 

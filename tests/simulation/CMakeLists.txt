@@ -108,6 +108,10 @@ add_long_seeds(states_in_power_losses 40 --states --with attached agent_killed r
                --without agent_paused node_silent link_silent clock_skewed agent_deaf link_one_way program_dies program_hangs
                          program_fails program_overruns process_dies agent_cut_off bad_link agent_clock_stepped agent_stalled
                REACH "states that outlasted their keeper's machine")
+add_long_seeds(triggers 60 --triggers --with attached REACH "parts that had a word" "parts that were counted as skipped")
+add_long_seeds(passive_triggers 60 --passive --triggers --with attached
+               REACH "counts of parts that went on at a camera's next host"
+                     "counts of parts that went on at a sink's next host")
 add_long_seeds(large_failures 150 --large-failures REACH "chains revoked")
 add_long_seeds(dark_zone 150 --dark-zone
                REACH "chains that outlived a zone" "chains that outlived a zone with no controller"

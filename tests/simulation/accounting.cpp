@@ -138,6 +138,34 @@ class Accounting {
     world_.count("frames of attached sources accounted for", log.sent.size());
   }
 
+  // Only a breakdown, or a change of its chain, may cost a part within the rate its result.
+  void require_parts_in_time(const Parts::Log& log) const {
+    using attachment::Cause;
+    for (const auto& [sink, words] : log.heard) {
+      for (const Parts::Heard& word : words) {
+        const Parts::Pushed& part = log.pushed[word.number];
+        if (part.is_beyond_rate || word.cause < Cause::late || word.cause == Cause::nothing) continue;
+        const Micros from = part.at - kLongestWait;
+        const auto is_near = [&](const Breakdowns::Breakdown& one) {
+          return one.struck_at <= word.at && (!one.mended || one.mended_at + kSecond >= from);
+        };
+        const auto is_waiting = [&](const Breakdowns::Span& wait) {
+          return wait.from <= word.at && from <= wait.until;
+        };
+        const auto is_out = [](const Chain& chain) { return chain.state != State::running || !chain.without.empty(); };
+        std::set<std::pair<std::int32_t, std::int32_t>> timings;
+        const auto has_new_timing = [&](const Chain& chain) {
+          for (const Holding& one : chain.grants) timings.emplace(one.spec->period_us, one.grant->release_us);
+          return timings.size() > 1;
+        };
+        world_.require(std::ranges::any_of(breakdowns_.all(), is_near) || word.at > breakdowns_.straight_until() ||
+                           std::ranges::any_of(host_waits_, is_waiting) || had_status(from, word.at, is_out) ||
+                           excuses(had_status(from, word.at, has_new_timing), "a part at a change of phase (N2591)"),
+                       "part {} of {} has no result, though nothing was wrong", word.number, id_);
+      }
+    }
+  }
+
  private:
   [[nodiscard]] bool excuses(bool applies, std::string_view what) const {
     if (applies) world_.count(fmt::format("excused: {}", what));
@@ -275,6 +303,13 @@ void require_frames_accounted_for(World& world, const Record& record, const Prog
   if (breakdowns.time_was_bent()) world.count("excused: runs whose frames were judged only until plant time was bent");
   for (const auto& [id, whole] : programs.logs()) {
     const Programs::Log log = before_step(whole, breakdowns);
+    const auto has_trigger = [](const Record::Status& status) {
+      const auto is_triggered = [](const SpecPtr& spec) { return static_cast<bool>(spec->trigger); };
+      return is_triggered(status.chain->spec) &&
+             std::ranges::all_of(status.chain->grants, is_triggered, &Holding::spec);
+    };
+    world.require(whole.heard.empty() || !std::ranges::all_of(record.history(id), has_trigger),
+                  "a sink of {} has heard of a period, and not of a part", id);
     const Accounting accounting(world, record, breakdowns, id);
     accounting.require_one_for_each_period(log.sent, "source");
     accounting.require_one_for_each_period(log.heard, "sink");
@@ -282,6 +317,7 @@ void require_frames_accounted_for(World& world, const Record& record, const Prog
     accounting.require_one_host_for_each_period(log.heard, "sink");
     accounting.require_specs_in_order(log.heard);
     accounting.require_heard(log);
+    accounting.require_parts_in_time(programs.parts.log_of(id));
   }
 }
 

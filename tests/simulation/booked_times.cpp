@@ -62,7 +62,7 @@ void BookedTimes::note(const attachment::Program& sink, const attachment::Result
   const auto hold = holds_us_.find({result.instance.chain, sink.node});
   if (hold == holds_us_.end() || hold->second <= 0 || result.cause != attachment::Cause::none) return;
   world_.count("results held for their sink");
-  const Micros age_us = now - micros(result.instance.release);
+  const Micros age_us = now - micros(result.part_tag ? *result.taken : result.instance.release);
   world_.require(age_us >= hold->second, "{} gets a result of {} {} us before the time that it asked for", sink.node,
                  result.instance.chain, hold->second - age_us);
 }

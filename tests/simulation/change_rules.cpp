@@ -364,8 +364,10 @@ void ChangeRules::require_tried(const std::string& id, const Wish& wish) const {
   const Programs::Log& log = programs_.log_of(id);
   const auto require_answer = [&](Role role, NodeIndex node, const std::string& name) {
     const attachment::Program program{role, record_.tables().plant->nodes()[node].id, name};
+    // A frame that has been pushed waits for its instance.
+    const Micros from = wish.asked_at - (role == Role::source && wish.spec->trigger ? wish.spec->deadline_us : 0);
     const auto passes = [&](const Programs::Answer& answer) {
-      return answer.at >= wish.asked_at && answer.end == attachment::Cause::none && answer.program == program;
+      return answer.at >= from && answer.end == attachment::Cause::none && answer.program == program;
     };
     world_.require(std::ranges::any_of(log.answers, passes),
                    "a change of {} is committed, though {} on {} has answered no frame", id, name, program.node);

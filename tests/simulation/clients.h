@@ -23,6 +23,7 @@ class Clients {
   // Those that are set for long after the end of the run.
   void cancel_distant_changes();
   Spec random_spec(std::string id);
+  [[nodiscard]] Spec with_extras(Spec spec) const;
   SpecPtr edited_spec(const Spec& spec);
   // A time of day of its own, at the start of a hyperperiod that is at least so far ahead.
   Instant instant_in(Micros delay);

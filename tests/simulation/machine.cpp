@@ -85,15 +85,33 @@ void Machine::on_program(const Program& program) {
 void Machine::push(attachment::Push push, Micros age_us) {
   if (ready(push.source) == 0) return;
   push.taken = host_time(process_.now() - age_us);
-  events_.pushes.push_back(push);
-  core_.on_programs(std::exchange(events_, {}), process_.now());
-  programs_.note_push(push, node_, uptake_);
-  run();
+  Crew& crew = crews_[push.source];
+  crew.pushes.push_back(std::move(push));
+  ask(crew);
+  if (process_.running()) run();
+}
+
+void Machine::ask(Crew& crew) {
+  if (!crew.pushes.empty() && !std::exchange(crew.has_asked, true)) events_.pushes.push_back(crew.pushes.front());
+}
+
+void Machine::answer_push(const Program& source, attachment::Uptake uptake) {
+  Crew& crew = crews_[source];
+  if (!std::exchange(crew.has_asked, false)) return;
+  programs_.note_push(crew.pushes.front(), node_, uptake);
+  crew.pushes.pop_front();
+  ask(crew);
 }
 
 void Machine::set_ready(const Program& program, std::size_t processes) {
   if (ready(program) == processes) return;
   crews_[program].free_at.resize(processes);
+  if (processes == 0) {
+    crews_[program].pushes.clear();
+    crews_[program].has_asked = false;
+    std::erase_if(events_.pushes, [&](const attachment::Push& push) { return push.source == program; });
+    programs_.parts.end_process(program, node_);
+  }
   if (program.role == Role::stage) calm_since_ = std::max(calm_since_, process_.now());
   events_.presence.push_back({program, processes, crews_[program].has_hung});
   wake(process_.now());
@@ -259,9 +277,9 @@ void Machine::run() {
   do {
     for (; !answers_.empty() && answers_.begin()->first <= now; answers_.erase(answers_.begin()))
       events_.done.push_back(std::move(answers_.begin()->second.done));
-    if (!events_.done.empty() || !events_.presence.empty() || !events_.taken.empty())
+    if (!events_.done.empty() || !events_.presence.empty() || !events_.taken.empty() || !events_.pushes.empty())
       core_.on_programs(std::exchange(events_, {}), now);
-  } while (core_.step(now) || !events_.taken.empty());
+  } while (core_.step(now) || !events_.taken.empty() || !events_.pushes.empty());
   if (!core_.report().presence.empty()) process_.wake(0);
   wake(std::min({core_.next_step(), first_of(answers_), first_of(stuck_at_), first_of(dies_at_), first_of(back_at_)}));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -44,7 +45,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   void on_parcel(std::string from, std::string parcel);
   // Its processes have come, gone, fallen sick or recovered.
   void on_program(const attachment::Program& program);
-  // Its frame was triggered so long ago.
+  // Its frame was triggered so long ago. It waits until the source's earlier pushes have their answers.
   void push(attachment::Push push, Micros age_us);
   [[nodiscard]] carrier::Report take_report();
 
@@ -56,6 +57,8 @@ class Machine final : private carrier::Host, private carrier::Network {
     std::vector<Micros> free_at;          // by process that is ready
     std::vector<attachment::Turn> batch;  // so far
     bool has_hung = false;
+    std::deque<attachment::Push> pushes;  // that have no answer
+    bool has_asked = false;               // with the first of those
   };
   // As in agent_host::Inlets, but for each neighbour whose messages can take more than one packet.
   struct Inlet {
@@ -75,7 +78,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   attachment::Buffer buffer_for(const attachment::Program& program, std::size_t size) override;
   void call(const attachment::Program& program, attachment::Turn turn) override;
   void deliver(const attachment::Program& sink, attachment::Result result) override;
-  void answer_push(const attachment::Program& /*source*/, attachment::Uptake uptake) override { uptake_ = uptake; }
+  void answer_push(const attachment::Program& source, attachment::Uptake uptake) override;
   std::unique_ptr<carrier::Shelf> shelf_for(const attachment::Program& sink) override {
     return programs_.states.shelf_for(node_, sink);
   }
@@ -88,6 +91,7 @@ class Machine final : private carrier::Host, private carrier::Network {
   void tell_of_call(const attachment::Program& program, std::span<const attachment::Turn> batch, Micros run_time);
   void wake(Micros at);
   void read_parcels();
+  void ask(Crew& crew);
   void run();
 
   World& world_;
@@ -108,7 +112,6 @@ class Machine final : private carrier::Host, private carrier::Network {
   std::vector<std::tuple<std::string, Micros, std::string>> parcels_;  // from whom, and since when
   std::map<GrantId, ChainKey> chains_;
   std::map<std::pair<Micros, ChainKey>, Micros> came_at_;  // by instance: its last parcel or answer
-  attachment::Uptake uptake_{};                            // of the last push
   Micros calm_since_ = 0;
   Micros due_at_ = kNever;   // of the next wake-up
   Micros wake_at_ = kNever;  // in the world's time

@@ -55,6 +55,7 @@ struct Plan {
   bool all_pairs = false;
   bool passive = false;
   bool states = false;
+  bool triggers = false;
   bool large_failures = false;
   bool zones = false;
   bool trace = false;
@@ -177,6 +178,7 @@ class Campaign {
       const std::uint64_t seed = plan_.first + run;
       if (plan_.passive) choice->passive_seed = seed;
       if (plan_.states) choice->state_seed = seed;
+      if (plan_.triggers) choice->trigger_seed = seed;
       if (plan_.large_failures)
         choice->repair_sizes = {.few = 0, .crowd_above = seed % 3 == 0 ? 1 : SIZE_MAX, .largest_entry = 1 + seed % 4};
       if (plan_.zones || plan_.kind == Kind::dark_zone) choice->zone_seed = seed;
@@ -211,7 +213,8 @@ class Campaign {
   [[nodiscard]] std::string options_of(std::uint64_t seed, std::uint32_t members, const Choice& choice) const {
     return fmt::format("--seed {} --controllers {} {}{}{}{}{}{}{}", seed, members,
                        kFlags[static_cast<std::size_t>(plan_.kind)].name, plan_.passive ? " --passive" : "",
-                       plan_.zones ? " --zones" : "", plan_.states ? " --states" : "",
+                       plan_.zones ? " --zones" : "",
+                       std::string(plan_.states ? " --states" : "") + (plan_.triggers ? " --triggers" : ""),
                        plan_.large_failures ? " --large-failures" : "", as_option("--with", choice.with),
                        as_option("--without", choice.without));
   }
@@ -281,6 +284,7 @@ int main(int count, char** arguments) {
   app.add_flag("--large-failures", plan.large_failures, "Repair every failure as if it had hit thousands of chains");
   app.add_flag("--passive", plan.passive, "Give the plant passive switches and hosted devices");
   app.add_flag("--states", plan.states, "Give stages state, and specs params");
+  app.add_flag("--triggers", plan.triggers, "Give attached chains triggers, and their cameras parts");
   app.add_flag("--zones", plan.zones, "Put the plant's nodes into zones, which chains ask to survive");
   app.add_flag("--trace", plan.trace, "Print every fault, role, verdict and revision");
   app.add_flag("--frames", plan.frames, "Also print each simulated frame that leaves an agent")->needs("--trace");

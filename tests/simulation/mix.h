@@ -132,8 +132,9 @@ class Mix {
   void note(const Chain& chain);
   [[nodiscard]] const Meetings& meetings() const { return meetings_; }
 
-  std::optional<std::uint64_t> state_seed;  // if set, specs get states and params that are drawn from this
-  bool has_zones = false;                   // then chains that ask for protection may ask for that of a zone
+  std::optional<std::uint64_t> state_seed;    // if set, specs get states and params that are drawn from this
+  std::optional<std::uint64_t> trigger_seed;  // the same for triggers
+  bool has_zones = false;                     // then chains that ask for protection may ask for that of a zone
 
  private:
   struct Scope {

@@ -16,6 +16,7 @@ class Parts {
  public:
   struct Pushed {
     Micros at = 0;  // of its trigger, in the world's time
+    std::string camera;
     std::string recipe;
     std::vector<NodeIndex> takers;  // the agents that have said that the sinks will hear of it
     bool is_beyond_rate = false;
@@ -26,6 +27,7 @@ class Parts {
     attachment::Cause cause = attachment::Cause::none;
     std::uint32_t skipped = 0;
     NodeIndex agent = 0;
+    bool may_have_skipped = false;
   };
   struct Log {
     std::vector<Pushed> pushed;                       // by number
@@ -40,14 +42,19 @@ class Parts {
                            std::size_t tag_bytes);
   void note_uptake(const attachment::Push& push, NodeIndex agent, attachment::Uptake uptake);
   void work(const attachment::Turn& turn, attachment::Done& done);
-  // It requires each sink's words to be in order, and a result to be its own part's.
+  // It requires a result to be its own part's.
   void hear(const attachment::Program& sink, NodeIndex agent, const attachment::Result& result, bool is_late);
-  [[nodiscard]] const Log& log_of(const std::string& chain) { return logs_[chain]; }
+  void end_process(const attachment::Program& program, NodeIndex agent) { places_.erase({program, agent}); }
+  // No two hosts have taken the same part. Each sink has heard of a camera's parts in order, and between two words it
+  // has been told just how many it has missed, or else that nobody knows.
+  void require_accounted_for() const;
+  [[nodiscard]] const Log& log_of(const std::string& chain) const;
 
  private:
   World& world_;
   std::map<std::string, Log> logs_;
-  std::map<attachment::Program, std::uint32_t> skipped_;  // as the words about the path have said
+  std::map<attachment::Program, Heard> next_;  // what the words about the path have said of it
+  std::map<std::pair<attachment::Program, NodeIndex>, attachment::Place> places_;  // as each process's SDK has them
 };
 
 }  // namespace hollowmere::simulation

@@ -40,14 +40,17 @@ class PartLine : public Script {
     spec.recipes = {{"1", "1"}, {"2", "2"}};
   }
 
+  ~PartLine() { EXPECT_NO_THROW(parts.require_accounted_for()); }
+  PartLine(const PartLine&) = delete;
+  PartLine& operator=(const PartLine&) = delete;
+
   // Each of the camera's hosts gets the picture, so long after its trigger.
   void trigger(Micros cable_us = 0) {
     const attachment::Program source{attachment::Role::source, plant->nodes()[camera_of(0)].id, spec.id};
     const attachment::Push push = parts.trigger(source, world.any_of(std::array{"", "1", "2"}), spec.bytes, tag_bytes);
     world.after(cable_us, [this, push, cable_us] {
       for (const NodeIndex node : possible_hosts(*plant, camera_of(0))) {
-        Agents::Host& host = agents.host_of(node);
-        if (host.process.running() && host.machine) host.machine->push(push, cable_us);
+        if (const Agents::Host& host = agents.host_of(node); host.machine) host.machine->push(push, cable_us);
       }
     });
   }
@@ -86,6 +89,8 @@ class PartLine : public Script {
     for (const Parts::Heard& word : heard()) count -= 1 + word.skipped;
     return count;
   }
+  // The words after the first before which nobody knows how many parts are missing.
+  [[nodiscard]] std::size_t doubts() { return std::ranges::count_if(heard(), &Parts::Heard::may_have_skipped) - 1; }
   [[nodiscard]] const Grant& grant() const { return *status(spec.id)->grants.front().grant; }
   [[nodiscard]] NodeIndex stages_node() const { return grant().programs.front().node; }
   [[nodiscard]] NodeIndex cameras_host() const { return source_host(*plant, grant(), camera_of(0)); }
@@ -268,6 +273,7 @@ TEST(TriggeredCamera, ADrainOfItsHostLosesNoPartInAnyPhase) {
       EXPECT_NE(plant.cameras_host(), host);
       plant.set_mode(host, Mode::open);
     }
+    EXPECT_EQ(plant.doubts(), 0);
   }
 }
 
@@ -341,6 +347,7 @@ TEST_P(TriggeredLine, DrainsAndChangesLoseNoPart) {
     plant.expect_results_for(3 * kSecond);
     plant.set_mode(node, Mode::open);
   }
+  EXPECT_EQ(plant.doubts(), 0);
 }
 
 TEST(TriggeredGraph, EachSinkHearsOfEachPartAlsoAfterAJoin) {
@@ -400,14 +407,14 @@ void suffer_faults(Wiring wiring, std::uint64_t seed) {
   plant.tag_bytes = world.percent(50) ? 4 : 64;
   plant.admit(plant.spec);
   plant.expect_results_for(kSecond);
-  // An agent that dies takes its camera's waiting parts along, and what it knew of its sink.
+  // Only a failure that takes a device to another host can leave a count unknown.
   bool has_lost_an_end = false;
   for (int fault = 0; fault < 2; ++fault) {
     const NodeIndex node = world.percent(60) ? plant.stages_node() : edge_of(world.below(3));
     const Kind kind = world.any_of(std::array{Kind::kill, Kind::pause, Kind::silence_link, Kind::cut_management});
     const auto hosts = [&](NodeIndex device) { return std::ranges::count(possible_hosts(*plant.plant, device), node); };
-    has_lost_an_end |= hosts(camera_of(0)) + hosts(plc_of(2)) > 0 &&
-                       (kind == Kind::kill || (wiring == Wiring::two_hosts && kind != Kind::cut_management));
+    has_lost_an_end |=
+        hosts(camera_of(0)) + hosts(plc_of(2)) > 0 && wiring == Wiring::two_hosts && kind != Kind::cut_management;
     world.after(world.between(0, 100'000),
                 [&] { plant.breakdowns.inflict(kind, node, plant.plant->ports(node).front().link); });
     plant.run_parts(world.spread(100'000, 3 * kSecond));
@@ -417,11 +424,33 @@ void suffer_faults(Wiring wiring, std::uint64_t seed) {
   }
   if (!has_lost_an_end) {
     EXPECT_EQ(plant.untold(), 0);
+    EXPECT_EQ(plant.doubts(), 0);
   }
 }
 
 TEST(TriggeredCamera, AHostThatGetsTheSinkBackRepeatsNothingThatTheOtherHasTold) {
   for (const std::uint64_t seed : {151, 333, 427}) suffer_faults(Wiring::two_hosts, seed);
+}
+
+// A false alarm may give the sink to its other host for a few instances.
+TEST(TriggeredCamera, N2584APauseOfTheSinksHostLosesNoCountIfTheChainKeepsItsGrant) {
+  std::size_t kept = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    PartLine plant(Wiring::two_hosts, seed);
+    plant.spec.trigger.min_gap_us = plant.spec.period_us;
+    plant.admit(plant.spec);
+    plant.run_parts(kSecond);
+    const GrantId grant = plant.status("c")->grants.front().id;
+    plant.breakdowns.inflict(Kind::pause, plant.heard().back().agent);
+    plant.world.after(static_cast<Micros>(seed) * 25'000, [&] { plant.breakdowns.heal(); });
+    plant.run_parts(4 * kSecond);
+    if (plant.status("c")->grants.front().id != grant) continue;
+    ++kept;
+    EXPECT_EQ(plant.untold(), 0);
+    EXPECT_EQ(plant.doubts(), 0);
+  }
+  EXPECT_GE(kept, 4);
 }
 
 TEST(TriggeredCamera, OneHostOrTheOtherTakesEachPartOfABurstThatSpansAMove) { suffer_faults(Wiring::two_hosts, 5279); }

@@ -8,6 +8,7 @@
 #include "healing/rebalance.h"
 #include "job_pool/mirror.h"
 #include "simulation/clients.h"
+#include "simulation/conveyors.h"
 #include "simulation/small_plant.h"
 
 namespace hollowmere::simulation {
@@ -19,16 +20,19 @@ constexpr std::string_view kTokenName = "ci";
 
 }  // namespace
 
+Spec Clients::with_extras(Spec spec) const {
+  if (mix_.state_seed) spec = with_states(*record_.tables().plant, std::move(spec), *mix_.state_seed);
+  return mix_.trigger_seed ? with_trigger(std::move(spec), *mix_.trigger_seed) : spec;
+}
+
 Spec Clients::random_spec(std::string id) {
-  Spec spec = simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial());
-  return mix_.state_seed ? with_states(*record_.tables().plant, std::move(spec), *mix_.state_seed) : spec;
+  return with_extras(simulation::random_spec(world_, mix_, cells(), std::move(id), next_serial()));
 }
 
 SpecPtr Clients::edited_spec(const Spec& spec) {
   const World::Aside aside(world_);
-  const SpecPtr edited = simulation::edited_spec(world_, mix_, cells(), spec, next_serial());
-  return mix_.state_seed ? std::make_shared<const Spec>(with_states(*record_.tables().plant, *edited, *mix_.state_seed))
-                         : edited;
+  return std::make_shared<const Spec>(
+      with_extras(*simulation::edited_spec(world_, mix_, cells(), spec, next_serial())));
 }
 
 // It is named after its request, so an id more or less leaves the later ones as they were.

@@ -10,6 +10,7 @@
 #include "simulation/booked_times.h"
 #include "simulation/change_rules.h"
 #include "simulation/contest.h"
+#include "simulation/conveyors.h"
 #include "simulation/delivery_reader.h"
 #include "simulation/marked_frames.h"
 #include "simulation/miss_rules.h"
@@ -50,6 +51,7 @@ class Run {
   void start(const repair::Sizes& repair_sizes) {
     controllers_.set_repair_sizes(repair_sizes);
     controllers_.group.start_all();
+    if (mix_.trigger_seed) conveyors_.start();
     await(6 * kSecond, "the first start");
     world_.run_for(100 * kMillisecond);  // agents give a new neighbour time, until they have heard it
   }
@@ -131,6 +133,7 @@ class Run {
     controllers_.require_equal_ledgers();
     clients_.require_refusals_stood();
     agents_.programs.states.require_one_line(record_, breakdowns_);
+    agents_.programs.parts.require_accounted_for();
     change_rules_.require_frames_of_specs_in_force();
     breakdowns_.require_each_cycle_counted_once();
     outages_.require_no_lost_cycle();
@@ -311,6 +314,7 @@ class Run {
   RepairRules repair_rules_{world_, record_, breakdowns_};
   Clients clients_{world_, mix_, record_, controllers_, agents_.programs, outages_};
   Storm storm_{world_, mix_, record_, controllers_, agents_.programs, breakdowns_, havoc_};
+  Conveyors conveyors_{world_, record_, agents_};
   Drill drill_{world_, controllers_, agents_, breakdowns_, clients_};
   DeliveryReader delivery_reader_{world_, controllers_};
 };
@@ -341,6 +345,7 @@ Meetings run_cluster(World& world, std::uint32_t members, Kind kind, const Choic
   const Features features = kind == Kind::mix ? draw_features(world) : features_of(world, kind);
   Mix mix(world, (features | choice.with) & ~choice.without, choice.with);
   mix.state_seed = choice.state_seed;
+  mix.trigger_seed = choice.trigger_seed;
   Layout layout = plant_for(world, mix, kind);
   if (choice.zone_seed) layout = with_zones(std::move(layout), *choice.zone_seed);
   mix.has_zones = choice.zone_seed.has_value();

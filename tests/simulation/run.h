@@ -33,6 +33,7 @@ struct Choice {
   Features without = 0;
   std::optional<std::uint64_t> passive_seed;  // the plant gets passive switches and hosted devices, drawn from this
   std::optional<std::uint64_t> state_seed;    // as in Mix
+  std::optional<std::uint64_t> trigger_seed;
   repair::Sizes repair_sizes;
   std::optional<std::uint64_t> zone_seed;  // the plant gets zones, drawn from this, and chains ask to survive them
 };

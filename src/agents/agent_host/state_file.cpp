@@ -233,7 +233,7 @@ StateFiles::~StateFiles() {
 }
 
 std::unique_ptr<carrier::Shelf> StateFiles::open(const attachment::Program& sink) const {
-  const std::string_view extension = sink.role == attachment::Role::source ? ".time" : kExtension;
+  const std::string_view extension = sink.name.empty() ? ".time" : kExtension;
   const fs::path path = folder_ / fmt::format("{:016x}{}", key_of_name(sink.node + '\n' + sink.name), extension);
   const fs::path copy = data_dir_ / path.filename().replace_extension(kCopyExtension);
   std::error_code ignored;

@@ -117,6 +117,14 @@ struct Push {
 // What it is told at once. sdk/ has the same numbers. Only with the first two do the sinks hear of the frame.
 enum class Uptake : std::uint8_t { taken, beyond_rate, not_running, too_large, no_such_recipe, too_many };
 
+// Where a word lies among all that this host has for a triggered chain's sink. Within a run, the program counts the
+// parts that it has not heard of by this alone. Any number may be missing before a run that begins with a count of 1.
+struct Place {
+  std::int64_t run = 0;     // 0 for none
+  std::uint64_t parts = 0;  // with the word's own
+  bool operator==(const Place&) const = default;
+};
+
 // What a sink hears of one period, or of one part.
 struct Result {
   Instance instance;
@@ -135,7 +143,8 @@ struct Result {
   // The rest is for a triggered chain (ends/part_words.h). Each part has its `taken`, also with a cause.
   std::optional<std::string> part_tag;
   std::uint32_t skipped = 0;  // parts just before it, of which not even the tag has come
-  bool is_idle = false;       // it is of no part, and only for a sink that has asked how the path does
+  Place place;
+  bool is_idle = false;  // it is of no part, and only for a sink that has asked how the path does
 };
 
 // Whether a sink has taken a result by its deadline.

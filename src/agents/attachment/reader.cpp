@@ -117,6 +117,8 @@ void Reader::hand_out(HostTime now) {
     record.stage = result.stage ? *result.stage : -1;
     record.skipped = skipped;
     set_tag(record, result.part_tag);
+    record.run = result.place.run;
+    record.parts = result.place.parts;
     if (result.is_idle) record.subject = HM_OF_PATH;
     record.taken_us = result.taken ? micros(*result.taken) : 0;
     record.state_since = result.state_since ? micros(*result.state_since) : 0;

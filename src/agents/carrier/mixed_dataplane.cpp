@@ -144,8 +144,11 @@ void MixedDataplane::note(const PortUse& use, const Moment& now) {
 }
 
 void MixedDataplane::count(const std::vector<Outcome>& outcomes, const Moment& now) {
-  for (const Outcome& outcome : outcomes)
-    sinks().arrive({outcome.generation, outcome.sink}, outcome.release_us, outcome.fate, now.plant);
+  for (const Outcome& outcome : outcomes) {
+    const dataplane::Sinks::Key key(outcome.generation, outcome.sink);
+    outcome.parts > 0 ? sinks().count_parts(key, outcome.parts, outcome.fate, now.plant)
+                      : sinks().arrive(key, outcome.release_us, outcome.fate, now.plant);
+  }
 }
 
 }  // namespace hollowmere::carrier

@@ -158,6 +158,11 @@ void Sinks::arrive(Key key, Micros release_us, protocol::Fate fate, Micros now) 
   }
 }
 
+void Sinks::count_parts(Key key, std::uint32_t parts, protocol::Fate fate, Micros now) {
+  Account& account = account_of(key, now);
+  (fate == protocol::Fate::on_time ? account.parts_on_time : account.parts_missed) += parts;
+}
+
 void Sinks::note_stall(Micros from_us, Micros now) {
   for (auto& [key, account] : accounts_) {
     for (CycleLog& log : account.logs) log.note_stall(from_us, now);
@@ -339,6 +344,8 @@ Sinks::Past& Sinks::add_to_past(const Account& account, const CycleLog& log, Mic
 void Sinks::close_oldest(Account& account, Micros now) {
   const CycleLog& log = account.logs.front();
   Past& past = add_to_past(account, log, now);
+  past.delivery.parts_on_time += std::exchange(account.parts_on_time, 0);
+  past.delivery.parts_missed += std::exchange(account.parts_missed, 0);
   past.last_from_us = std::max(past.last_from_us, start_of(log));
   past.closed_us = now;
   past.generation = std::max(past.generation, log.duty().generation);
@@ -403,6 +410,8 @@ std::vector<Delivery> Sinks::tallies(Micros now, Micros known_us) const {
   for (const auto& [chain, past] : past_) by_chain[chain].add(past.delivery);
   for (const auto& [key, account] : accounts_) {
     const Micros until_us = std::min(known_us, account.until_us);
+    if (!account.logs.empty() && account.parts_on_time + account.parts_missed > 0)
+      by_chain[account.row].add({.parts_on_time = account.parts_on_time, .parts_missed = account.parts_missed});
     for (const CycleLog& log : account.logs) {
       Delivery& row = by_chain[account.row];
       Delivery counts = log.tally(now, until_us);

@@ -36,6 +36,7 @@ class Sinks {
   void note_terms(const protocol::HoldingView& holding);
   void note_interlude(const protocol::HoldingView& holding, const Interlude& interlude);
   void arrive(Key key, Micros release_us, protocol::Fate fate, Micros now);
+  void count_parts(Key key, std::uint32_t parts, protocol::Fate fate, Micros now);
   // As in CycleLog.
   void note_stall(Micros from_us, Micros now);
   void prefetch(Key key) const { accounts_.prefetch(key); }
@@ -80,6 +81,8 @@ class Sinks {
     std::optional<std::size_t> index;  // among a graph's sinks, each of which has a row for each index
     std::vector<Key> peers;            // the other generations of its chain at this sink
     std::string row;
+    std::uint64_t parts_on_time = 0;  // these two since a log was last closed
+    std::uint64_t parts_missed = 0;
     ChainKey chain = kNoChain;  // once it has had a duty
     std::uint32_t sink_key = 0;
     Micros until_us = kNever;             // its source may have passed to another spec then, which the ledger will tell

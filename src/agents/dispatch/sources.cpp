@@ -113,6 +113,7 @@ void Sources::on_programs(attachment::Events& events) {
 }
 
 void Sources::pass_on_answers() {
+  triggers_.answer_pushes();
   for (Message& message : triggers_.take_answered()) calls_.answer_for_source(std::move(message));
 }
 

@@ -13,7 +13,9 @@ constexpr std::size_t kRoomForNews = protocol::kMaxDatagramBytes - 120;
 constexpr Micros kMostClockLead = 100 * kMillisecond;
 
 // It does not depend on the numbers, so news that has fitted in one word fits in the next.
-std::size_t most_bytes_of(const protocol::EndNews& news) { return 122 + news.chain.size() + 48 * news.stints.size(); }
+std::size_t most_bytes_of(const protocol::EndNews& news) {
+  return 122 + news.chain.size() + 48 * (news.stints.size() + (news.parts ? 1 : 0));
+}
 
 bool has(const std::vector<NodeIndex>& nodes, NodeIndex node) { return std::ranges::count(nodes, node) > 0; }
 
@@ -330,6 +332,7 @@ bool HostPact::take(const protocol::EndNews& news, Line& line, const Moment& now
       std::tie(news.served_us, news.served_cycle_from_us, news.served_cycle_until_us);
   if (news.served_us != 0 && served.name_us > end.served_by_others.name_us && !is_far_ahead(served, now.plant))
     end.served_by_others = served;
+  if (news.parts && (!end.far_parts || news.parts->until_us > end.far_parts->until_us)) end.far_parts = news.parts;
   if (is_new || news.version > end.version) return adopt(key, news.version, news.stints, now);
   // While the newer list is on its way, repeats of the older one must not keep it from being echoed.
   if (news.stints != end.stints && std::ranges::count(line.untold, key, &Untold::key) == 0) tell(line, key);
@@ -340,6 +343,20 @@ void HostPact::note_backlog(const Key& key, Micros until_us) {
   const auto found = ends_.find(key);
   if (found == ends_.end() || std::exchange(found->second.backlog_until_us, until_us) == until_us) return;
   for (auto& [host, far] : found->second.far_backlogs) far.waits_until_us = std::min(far.waits_until_us, until_us);
+  tell_at_once(key);
+}
+
+void HostPact::hand_on(const Key& key, const protocol::PartsTold& parts) {
+  const auto found = ends_.find(key);
+  if (found != ends_.end() && std::exchange(found->second.parts, parts) != parts) tell_at_once(key);
+}
+
+std::optional<protocol::PartsTold> HostPact::handed_on(const Key& key) const {
+  const auto found = ends_.find(key);
+  return found == ends_.end() ? std::nullopt : found->second.far_parts;
+}
+
+void HostPact::tell_at_once(const Key& key) {
   for (auto& [pair, line] : lines_) {
     if (!is_shared(key, pair)) continue;
     tell(line, key);
@@ -406,6 +423,7 @@ protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment
           std::tie(end.served.name_us, end.served.start_us, end.served.end_us);
     }
     news.backlog_until_us = end.backlog_until_us;
+    news.parts = end.parts;
     bytes += most_bytes_of(news);
     if (bytes > kRoomForNews) break;
     untold.first_sent_local = std::min(untold.first_sent_local, line.sent_local);
@@ -437,6 +455,7 @@ void HostPact::on_clock_step(const Moment& now) {
     if (end.version.ledger_us > now.plant) end.version = {};
     end.kept_until_us = -kNever;
     end.kept_after_us = 0;
+    end.parts = end.far_parts = std::nullopt;
     for (Instance* served : {&end.served, &end.served_by_others}) {
       if (is_far_ahead(*served, now.plant)) *served = {};
     }

@@ -83,6 +83,8 @@ class HostPact {
   std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
   // A stint ends, and its program may yet act on some of its instances until then. With 0 it has none left.
   void note_backlog(const Key& key, Micros until_us);
+  // A sink's stint is over, and its program has heard of so many parts. The next host goes on from there.
+  void hand_on(const Key& key, const protocol::PartsTold& parts);
   // Call it whenever the clock has been read.
   void note_time(const Moment& now);
   void on_clock_step(const Moment& now);
@@ -91,6 +93,8 @@ class HostPact {
 
   [[nodiscard]] bool empty() const { return ends_.empty(); }
   [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
+  // The latest that another host has handed on.
+  [[nodiscard]] std::optional<protocol::PartsTold> handed_on(const Key& key) const;
   [[nodiscard]] bool is_own(const Stint& stint) const;
   // No other host has a stint of it, or has been ousted.
   [[nodiscard]] bool is_undisputed(const KeyView& key) const;
@@ -141,6 +145,8 @@ class HostPact {
     Instance served_by_others;
     Micros backlog_until_us = 0;
     std::map<NodeIndex, Backlog> far_backlogs;
+    std::optional<protocol::PartsTold> parts;
+    std::optional<protocol::PartsTold> far_parts;
     Micros forget_local = kNever;
     // These two while its chain awaits a repair: since when, as far as this agent is sure, and the last answer that
     // counts.
@@ -180,6 +186,7 @@ class HostPact {
   [[nodiscard]] Micros restore_settles_local() const;
   [[nodiscard]] static Micros silent_by(const Line& line, Micros decided_local);
   static void tell(Line& line, const Key& key);
+  void tell_at_once(const Key& key);
   void tell_all(const Pair& pair, Line& line);
   void take_answer(const protocol::HostWord& word, Line& line, const Moment& now);
   bool take(const protocol::EndNews& news, Line& line, const Moment& now);

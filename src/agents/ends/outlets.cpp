@@ -86,6 +86,17 @@ attachment::Instance instance_of(const std::string& chain, const Forecast::Frame
   return {chain, plant_time(frame.name_us), on_host(frame.name_us, now), Duration(frame.period_us)};
 }
 
+// A part's deadline counts from its trigger. If it has waited longer than the proof allows, that is not its path's
+// fault.
+void drop_if_part_is_late(const Spec& spec, Message& message, Micros deadline_us, const Moment& now) {
+  const Label& label = message.label;
+  const Micros waited_us = -label.exposure_us.value_or(0);
+  const Micros due_us = label.taken_us - waited_us + deadline_us;
+  if (now.plant <= due_us || waited_us >= instance_wait_us(spec, spec.deadline_us)) return;
+  message.note_lapse(label.frame.hop, Fate::jitter, due_us, now.plant);
+  message.drop(Fate::jitter);
+}
+
 bool has_more(StageSet one, StageSet other) { return one != other && (one & other) == other; }
 
 // None for bad news that says nothing of the path, and is not known to be of a real frame.
@@ -128,7 +139,6 @@ Forecast::Way Outlets::way_of(const Flow& flow, std::size_t place) const {
 Outlets::Outlet& Outlets::outlet_of(const Key& key) {
   auto& [kept_key, outlet] = *outlets_.try_emplace(key).first;
   outlet.key = &kept_key;
-  if (auto former = former_parts_.extract(kept_key)) outlet.parts = std::move(former.mapped().second);
   return outlet;
 }
 
@@ -158,12 +168,21 @@ std::vector<std::pair<NodeIndex, Forecast::Way>> Outlets::ways_of(const Flow& fl
   return ways;
 }
 
+void Outlets::expect_parts(Outlet& outlet, Revision generation, const Moment& now) {
+  const auto& [chain, sink] = *outlet.key;
+  const dataplane::SimulatedNode* node = fabric_.node(sink);
+  if (node == nullptr) return;
+  outlet.triggered.insert(generation);
+  if (!outlet.parts)
+    outlet.parts.emplace(host_.shelf_for_parts({attachment::Role::sink, node->spec.id, chain}), began_us(now), now);
+}
+
 void Outlets::install(const Flow& flow, Micros changed_us, const Moment& now) {
   for (const auto& [sink, way] : ways_of(flow)) {
     Outlet& outlet = outlet_of({flow.holding.spec->id, sink});
     outlet.forecast.install(flow.holding, way, now.plant);
     std::tie(outlet.chain, outlet.priority) = std::pair(flow.grant().chain, flow.holding.spec->priority);
-    if (flow.holding.spec->trigger) outlet.triggered.insert(flow.holding.generation);
+    if (flow.holding.spec->trigger) expect_parts(outlet, flow.holding.generation, now);
     Micros known_us = changed_us;
     // The states may be those of another of the chain's specs, which a result on this grant ends.
     if (!outlet.keeper && (is_state_return(*flow.holding.spec, sent_by(sink)) ||
@@ -207,6 +226,7 @@ void Outlets::close(const std::string& chain) {
 void Outlets::begin(const protocol::BeginDuty& begin, const Moment& now) {
   Outlet& outlet = outlet_of({begin.chain, begin.duty.sink});
   outlet.forecast.begin(begin);
+  if (begin.is_triggered) expect_parts(outlet, begin.duty.generation, now);
   outlet.may_be_replaced = false;
   outlet.passes_on = 0;
   wake(outlet, now.plant);
@@ -263,10 +283,9 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
                               label.frame.grant,
                               static_cast<std::int32_t>(cycles.length_us()),
                               label.taken_us + deadline_us};
-  // A part's deadline counts from its trigger.
-  const Micros since_us =
-      flow.holding.spec->trigger && label.exposure_us ? label.taken_us + *label.exposure_us : label.frame.release_us;
-  if (message.is_alive() && now.plant > since_us + deadline_us) message.drop(Fate::jitter);
+  if (message.is_alive() && now.plant > label.frame.release_us + deadline_us) message.drop(Fate::jitter);
+  if (message.is_alive() && flow.holding.spec->trigger)
+    drop_if_part_is_late(*flow.holding.spec, message, deadline_us, now);
   const auto found = outlets_.find(std::pair<std::string_view, NodeIndex>(flow.holding.spec->id, flow.path[place]));
   if (found != outlets_.end() && !claim(found->second, flow, frame, message.is_alive())) return;
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
@@ -310,13 +329,15 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   // Until a spec's source has sent something, there is nothing to tell.
   if (outcome.fate == Fate::absent && message.culprit() == 0 && !outlet.forecast.has_begun(generation)) return;
   outlet.forecast.hear(frame);
-  if (flow.holding.spec->trigger) outlet.parts.hear(instance_of(flow.holding.spec->id, frame, now), message, now);
+  if (flow.holding.spec->trigger && outlet.parts)
+    outlet.parts->hear(instance_of(flow.holding.spec->id, frame, now), message, now);
   outlet.may_be_replaced &= now.plant > frame.deadline_us;
   const bool is_alive = message.is_alive();
   // Its grant has a later phase than the picture, for whose own release the chain has no way.
   const bool is_stale = is_alive && now.plant > frame.deadline_us;
   if (is_stale) message.drop(Fate::jitter);
   Word word{frame, message, origins_of(flow, message)};
+  word.outcome = outcome;
   if (!is_alive) word.hop = hop_text(flow, message);
   if (const Micros hold_us = hold_of(flow, place, fabric_.timing().slot_us); hold_us > 0)
     word.deliver_us = frame.name_us + (flow.holding.spec->trigger ? label.exposure_us.value_or(0) : 0) + hold_us;
@@ -400,6 +421,12 @@ void Outlets::set_service(const Service& service, const Moment& now) {
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
+  if (const auto last = last_parts_.extract(taken.tag); last && taken.cause == Cause::none) {
+    if (const auto outlet = outlets_.find(last.mapped()); outlet != outlets_.end() && outlet->second.parts) {
+      outlet->second.parts->note_taken();
+      hand_on_parts(outlet->second);
+    }
+  }
   const auto found = awaited_.extract(taken.tag);
   if (!found) return;
   Receipt& receipt = *found.mapped();
@@ -426,7 +453,7 @@ void Outlets::count(Receipt& receipt) {
   for (Outcome& copy : std::exchange(receipt.copies, {})) {
     copy.fate = *receipt.fate;
     report_.outcomes.push_back(copy);
-    if (copy.fate == Fate::absent || copy.fate == Fate::overran)
+    if (copy.parts == 0 && (copy.fate == Fate::absent || copy.fate == Fate::overran))
       report_.drops.push_back(dropped_by_sink(copy, receipt.told_us));
   }
 }
@@ -518,6 +545,9 @@ Micros Outlets::tell_of_backlog(const Outlet& outlet, const Next& next, const Mo
   const bool holds_up = window && window->until_us < outlet.last_result.deadline_us;
   Micros until_us = holds_up ? outlet.last_result.deadline_us : 0;
   Micros look_us = holds_up ? now.plant + Stints::kRetryAfter : kNever;
+  // It also waits for a word that was told so late that its lease outlasts the stint, as a cause may be.
+  if (const Micros leased_us = leases_.outlasts_stint_until(*outlet.key, now); leased_us > until_us)
+    std::tie(until_us, look_us) = std::pair(leased_us, now.plant + Stints::kRetryAfter);
   const auto owed = next.missing              ? window_of(outlet, next.missing->name_us)
                     : !outlet.waiting.empty() ? window_of(outlet, outlet.waiting.begin()->first)
                                               : std::nullopt;
@@ -557,20 +587,12 @@ void Outlets::advance(Outlet& outlet, const Moment& now) {
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
+  hand_on_parts(outlet);
   const Micros look_us = tell_of_backlog(outlet, next, now);
   leases_.renew(*outlet.key, now);
   wake(outlet, std::min({next.at_us, look_us, tell_of_path(outlet, now), outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));
-  if (outlet.timer_us == kNever && outlet.forecast.empty()) erase(outlet, now);
-}
-
-// A chain that is admitted again tells its sink of the parts that were lost before, unless another host may have.
-void Outlets::erase(Outlet& outlet, const Moment& now) {
-  std::erase_if(former_parts_, [&](const auto& one) { return one.second.first < now.plant - kPartsAreRemembered; });
-  const dataplane::SimulatedNode* sink = fabric_.node(outlet.key->second);
-  if (!outlet.triggered.empty() && sink != nullptr && sink->spec.hosts.size() <= 1)
-    former_parts_[*outlet.key] = {now.plant, std::move(outlet.parts)};
-  outlets_.erase(Key(*outlet.key));
+  if (outlet.timer_us == kNever && outlet.forecast.empty()) outlets_.erase(Key(*outlet.key));
 }
 
 void Outlets::wake(Outlet& outlet, Micros at_us) {
@@ -604,7 +626,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
   if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
-  if (!is_told && (outlet.may_be_replaced || !window_of(outlet, frame.name_us))) outlet.parts.pass_on();
+  if (const auto window = outlet.parts ? window_of(outlet, frame.name_us) : std::nullopt)
+    outlet.parts->look_at(frame, window->first_us, stints_.has_several_hosts(sink));
   if (!is_told) return count(*word.receipt);
   ++tags_;
   if (word.message.is_alive()) {
@@ -612,7 +635,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     word.receipt->subject = word.subject;
     word.receipt->told_us = now.plant;
     outlet.serving = frame.generation;
-    std::tie(outlet.last_tag, outlet.last_result) = std::tie(tags_, frame);
+    if (!word.message.is_idle()) std::tie(outlet.last_tag, outlet.last_result) = std::tie(tags_, frame);
   }
   const bool has_payload = word.message.cause() == Cause::none;
   const std::optional<HostTime> taken = has_payload ? exposure_of(word.message.label, now) : std::nullopt;
@@ -635,32 +658,53 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                             .taken = taken,
                             .state_since = state_since,
                             .lease = leases_.grant(*outlet.key, program, frame.name_us, now)};
-  if (outlet.triggered.contains(frame.generation))
-    return tell_of_parts(outlet, program, std::move(result), word.message, now);
-  if (!outlet.triggered.empty()) outlet.parts = {};
+  if (outlet.triggered.contains(frame.generation)) return tell_of_parts(outlet, program, std::move(result), word, now);
+  if (outlet.parts) outlet.parts->lose_count();
   host_.deliver(program, std::move(result));
 }
 
 void Outlets::tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result,
-                            const Message& message, const Moment& now) {
-  const Micros deadline_us = micros(result.deadline - result.instance.release);
-  if (const auto window = window_of(outlet, micros(result.instance.name))) outlet.parts.pass_on(window->first_us);
-  bool is_awaited = false;
-  for (auto& [word, is_beyond_rate] : outlet.parts.tell(std::move(result), message, now)) {
-    if (is_beyond_rate) report_.ages.push_back({sink.name, outlet.key->second, deadline_us, std::nullopt, true});
-    is_awaited |= word.tag != 0;
-    host_.deliver(sink, std::move(word));
+                            const Word& word, const Moment& now) {
+  const NodeIndex node = outlet.key->second;
+  const std::uint64_t own_tag = result.tag;
+  auto [words, parts] = outlet.parts->tell(std::move(result), word.message, stints_.handed_on(sink.name, node), now);
+  if (!words.empty()) {
+    std::uint64_t& tag = words.back().result.tag;
+    if (tag == 0) tag = ++tags_;
+    last_parts_.erase(std::exchange(outlet.parts_tag, tag));
+    last_parts_[tag] = *outlet.key;
   }
-  if (!is_awaited) on_taken({tags_});
+  bool is_awaited = false;
+  for (auto& [one, is_beyond_rate] : words) {
+    if (is_beyond_rate) report_.ages.push_back({sink.name, node, word.outcome.deadline_us, std::nullopt, true});
+    if (!is_beyond_rate && one.cause == Cause::late)
+      report_.ages.push_back({sink.name, node, word.outcome.deadline_us, now.local - micros(one.taken.value())});
+    is_awaited |= one.tag == own_tag && word.message.is_alive();
+    host_.deliver(sink, std::move(one));
+  }
+  Outcome outcome = word.outcome;
+  outcome.parts = 1;
+  if (is_awaited) word.receipt->copies.push_back(outcome);
+  if (!is_awaited) word.receipt->subject.reset();
+  if (!is_awaited && word.message.is_alive()) on_taken({own_tag});
+  outcome.parts = parts - (is_awaited ? 1 : 0);
+  outcome.fate = Fate::lost;
+  if (outcome.parts > 0) report_.outcomes.push_back(outcome);
+}
+
+void Outlets::hand_on_parts(const Outlet& outlet) {
+  const std::optional<protocol::PartsTold> told = outlet.parts ? outlet.parts->settled() : std::nullopt;
+  if (told && !window_of(outlet, told->until_us)) stints_.hand_on(outlet.key->first, outlet.key->second, *told);
 }
 
 Micros Outlets::tell_of_path(Outlet& outlet, const Moment& now) {
-  std::optional<attachment::Result> word = outlet.parts.word_of_path(now);
+  if (!outlet.parts) return kNever;
+  std::optional<attachment::Result> word = outlet.parts->word_of_path(now);
   const auto& [chain, sink] = *outlet.key;
   const dataplane::SimulatedNode* node = word ? fabric_.node(sink) : nullptr;
   if (node != nullptr && !node->silent && !outlet.may_be_replaced && window_of(outlet, now.plant))
     host_.deliver({attachment::Role::sink, node->spec.id, chain}, std::move(*word));
-  return outlet.forecast.empty() ? kNever : outlet.parts.next_look();
+  return outlet.forecast.empty() ? kNever : outlet.parts->next_look();
 }
 
 void Outlets::note_time(const Moment& now) {
@@ -669,9 +713,7 @@ void Outlets::note_time(const Moment& now) {
   noted_us_ = now.plant;
   for (const auto& [at_us, outlet] : timers_) {
     if (at_us >= now.plant - micros(timers::kDownAfter)) break;
-    const Key& key = *outlet->key;
-    const dataplane::SimulatedNode* sink = fabric_.node(key.second);
-    outlets_.at(key).may_be_replaced |= sink != nullptr && sink->spec.hosts.size() > 1;
+    outlet->may_be_replaced |= stints_.has_several_hosts(outlet->key->second);
   }
 }
 
@@ -692,7 +734,6 @@ void Outlets::poll(const Moment& now, absl::FunctionRef<bool(ChainKey, std::int3
 
 void Outlets::restart(const Moment& now, bool goes_back) {
   began_local_ = now.local;
-  former_parts_.clear();
   for (auto& [key, outlet] : outlets_) {
     outlet.forecast.restart(now.plant);
     const bool goes_on = goes_back && outlet.last.period_us != 0 && outlet.last.name_us <= now.plant;
@@ -701,7 +742,7 @@ void Outlets::restart(const Moment& now, bool goes_back) {
     outlet.waiting.clear();
     outlet.givers.clear();
     outlet.receipts.clear();
-    outlet.parts = {};
+    if (outlet.parts) outlet.parts->restart(now);
     if (outlet.keeper) outlet.keeper->on_clock_step();
     wake(outlet, now.plant);
   }

@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -91,6 +90,7 @@ class Outlets {
     Micros deliver_us = -kNever;         // the sink has asked for this time
     StageSet used = 0;                   // those that have had a part in a result
     std::optional<Observation> subject;  // as in its receipt
+    Outcome outcome;                     // of its instance, if that has come
     std::string hop;                     // on which it was dropped
     std::optional<protocol::HopEnds> lapsed_on;
     // These three only if the sink has a keeper.
@@ -120,8 +120,9 @@ class Outlets {
     absl::btree_map<GrantId, Giver> givers;
     BroughtInputs brought;
     absl::btree_set<Revision> triggered;  // the generations whose specs are
-    PartWords parts;
-    std::optional<Keeper> keeper;  // once a spec has had a stage with state for this sink
+    std::optional<PartWords> parts;       // once any is
+    std::uint64_t parts_tag = 0;          // of the last of those
+    std::optional<Keeper> keeper;         // once a spec has had a stage with state for this sink
     ChainKey chain = kNoChain;
     std::int32_t priority = 0;
     Micros timer_us = kNever;
@@ -150,6 +151,7 @@ class Outlets {
   // To each of its spec's sinks that is here.
   [[nodiscard]] std::vector<std::pair<NodeIndex, Forecast::Way>> ways_of(const Flow& flow) const;
   Outlet& outlet_of(const Key& key);
+  void expect_parts(Outlet& outlet, Revision generation, const Moment& now);
   [[nodiscard]] Micros began_us(const Moment& now);
   [[nodiscard]] Micros untold_from_us(const Outlet& outlet, const Moment& now);
   bool is_news(const Outlet& outlet, const Word& word, const Moment& now);
@@ -162,12 +164,12 @@ class Outlets {
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
   Micros tell_of_backlog(const Outlet& outlet, const Next& next, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
-  void erase(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
   void pass_keeper(Outlet& outlet, Word& word, const Moment& now);
   void tell(Outlet& outlet, Word word, const Moment& now);
-  void tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result, const Message& message,
+  void tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result, const Word& word,
                      const Moment& now);
+  void hand_on_parts(const Outlet& outlet);
   // Returns when to look again.
   Micros tell_of_path(Outlet& outlet, const Moment& now);
   void count(Receipt& receipt);
@@ -186,7 +188,7 @@ class Outlets {
   std::uint64_t tags_ = 0;
   absl::flat_hash_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   IndexedMap<Key, Outlet> outlets_;
-  std::map<Key, std::pair<Micros, PartWords>> former_parts_;  // of outlets that have gone, and since when
+  absl::flat_hash_map<std::uint64_t, Key> last_parts_;  // by Outlet::parts_tag, until it is taken
   absl::btree_set<Timer> timers_;
 };
 

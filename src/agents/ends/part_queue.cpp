@@ -10,6 +10,9 @@ using attachment::Uptake;
 // With those that have only a tag left.
 constexpr std::size_t kMostWaiting = 4'096;
 
+// So many fit in a manifest behind its own part, whatever their tags.
+constexpr std::size_t kMostLeftOver = 4;
+
 // A source that fires at just its least gap reads its clock a little early or late each time.
 Micros tolerance_of(const Trigger& trigger) { return std::min(trigger.min_gap_us / 16, 10 * kMillisecond); }
 
@@ -81,10 +84,9 @@ bool PartQueue::is_ready_for(const Spec& spec, Micros instance_us, bool follows_
   return false;
 }
 
-Message PartQueue::take(const Spec& spec, Micros instance_us, bool may_send) {
+Message PartQueue::take(const Spec& spec, Micros instance_us, bool may_send, bool is_last) {
   Message message{{.taken_us = instance_us, .content = Content::no_frame}};
   Label& label = message.label;
-  manifest_.began_us = std::min(manifest_.began_us, instance_us);
   manifest_.recipe = 0;
   while (!waiting_.empty() && label.content == Content::no_frame) {
     Waiting& first = waiting_.front();
@@ -95,19 +97,33 @@ Message PartQueue::take(const Spec& spec, Micros instance_us, bool may_send) {
       label.exposure_us = static_cast<std::int32_t>(first.part.taken_us - instance_us);
       manifest_.recipe = number_of(spec, first.recipe).value();
     }
-    // So the sinks count the miss, unless a frame that goes has this instance.
-    label.frame.fate = first.part.is_beyond_rate && !first.is_alive() ? label.frame.fate : first.part.fate;
-    first.part.instance_us = instance_us;
-    manifest_.add(std::move(first.part));
-    waiting_.pop_front();
+    // A program's fault counts against the instance, unless a frame that goes has that.
+    if (first.part.fate >= Fate::absent) label.frame.fate = first.part.fate;
+    name_first(instance_us);
   }
+  const bool ends = is_last && waiting_.size() <= kMostLeftOver;
+  while (ends && !waiting_.empty()) {
+    if (waiting_.front().is_alive()) waiting_.front().drop(Fate::no_grant);
+    name_first(instance_us);
+  }
+  manifest_.ends_us = ends ? instance_us + spec.period_us : 0;
   message.manifest = manifest_.encode(instance_us);
   return message;
 }
 
-void PartQueue::begin_anew(Micros before_us) {
-  const auto is_over = [&](const Waiting& one) { return one.part.taken_us < before_us; };
-  manifest_ = {.began_us = kNever, .count = std::erase_if(waiting_, is_over)};
+void PartQueue::name_first(Micros instance_us) {
+  waiting_.front().part.instance_us = instance_us;
+  manifest_.add(std::move(waiting_.front().part));
+  waiting_.pop_front();
+}
+
+void PartQueue::begin(const Count& count) {
+  manifest_ = {.series = count.series, .follows_us = count.follows_us, .count = count.parts};
+  waiting_.clear();
+}
+
+PartQueue::Count PartQueue::count() const {
+  return {manifest_.series, manifest_.follows_us, manifest_.count + waiting_.size()};
 }
 
 }  // namespace hollowmere::carrier

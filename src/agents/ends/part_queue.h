@@ -15,6 +15,18 @@ namespace hollowmere::carrier {
 // which is within the rate.
 class PartQueue {
  public:
+  // What its series needs in order to go on in the agent's next process.
+  struct Count {
+    Micros series = 0;
+    Micros follows_us = 0;
+    std::uint64_t parts = 0;
+    PACKED_FIELDS;
+  };
+
+  // Forgets all parts, and goes on from that count.
+  void begin(const Count& count);
+  [[nodiscard]] Count count() const;
+
   attachment::Uptake push(const Spec& spec, attachment::Push push, Micros taken_us);
   // Of the frames that wait, those that may yet be sent.
   [[nodiscard]] std::size_t frames() const;
@@ -23,10 +35,8 @@ class PartQueue {
   // late for it. `follows_a_break` says that their own instance had no grant.
   bool is_ready_for(const Spec& spec, Micros instance_us, bool follows_a_break);
   // What the instance carries: the first frame if it `may_send` and that has been triggered by then, and the manifest.
-  Message take(const Spec& spec, Micros instance_us, bool may_send);
-
-  // Another host has had the camera, and has told the sinks of later parts than those from before that time.
-  void begin_anew(Micros before_us);
+  // After the `last` one, another host has the camera.
+  Message take(const Spec& spec, Micros instance_us, bool may_send, bool is_last);
 
  private:
   struct Waiting {
@@ -41,8 +51,10 @@ class PartQueue {
   [[nodiscard]] Micros next_allowed_us(const Trigger& trigger) const;
   [[nodiscard]] bool may_take(const Spec& spec, const Waiting& first, Micros instance_us) const;
 
+  void name_first(Micros instance_us);
+
   std::deque<Waiting> waiting_;
-  Manifest manifest_{.began_us = kNever};
+  Manifest manifest_;
   Micros paid_until_us_ = -kNever;  // each frame within the rate uses up one gap
 };
 

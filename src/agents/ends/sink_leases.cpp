@@ -37,6 +37,15 @@ void SinkLeases::renew(const Key& key, const dataplane::Moment& now) {
   if (const auto found = runs_.find(key); found != runs_.end() && !renew(key, found->second, now)) runs_.erase(found);
 }
 
+Micros SinkLeases::outlasts_stint_until(const Key& key, const dataplane::Moment& now) {
+  const auto found = runs_.find(key);
+  if (found == runs_.end()) return 0;
+  const Run& run = found->second;
+  const Micros until_us = run.told_local + micros(timers::kLeastPatience) - now.local + now.plant;
+  const auto window = stints_.window_of(key.first, {key.second}, run.last_us);
+  return window && std::max(window->until_us, now.plant) < until_us && renew(key, run, now) ? until_us : 0;
+}
+
 void SinkLeases::poll(const dataplane::Moment& now) {
   if (now.local < next_poll_local_) return;
   next_poll_local_ = now.local + micros(timers::kTick);

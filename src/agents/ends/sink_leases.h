@@ -24,6 +24,8 @@ class SinkLeases {
   HostTime grant(const Key& key, const attachment::Program& sink, Micros name_us, const dataplane::Moment& now);
   // Call it when that sink's stints or backlog may have changed.
   void renew(const Key& key, const dataplane::Moment& now);
+  // The plant time until which the program may act on a word, if that is after its stint's end. Otherwise 0.
+  Micros outlasts_stint_until(const Key& key, const dataplane::Moment& now);
   // Call it whenever Stints::next_look has come, at least.
   void poll(const dataplane::Moment& now);
 

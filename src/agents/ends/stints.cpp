@@ -94,7 +94,11 @@ bool Stints::is_unsure_of(const std::string& chain, const HostedEnd& end) const 
   if (now_.local >= lease_until_local_) return true;
   if (!pact_.empty() && !pact_.would_have_heard({chain, end}, now_.local)) return true;
   if (now_.local >= unsure_until_local_ || informed_local_ >= woke_local_ - kLookEvery) return false;
-  const dataplane::SimulatedNode* node = fabric_.node(end.device);
+  return has_several_hosts(end.device);
+}
+
+bool Stints::has_several_hosts(NodeIndex device) const {
+  const dataplane::SimulatedNode* node = fabric_.node(device);
   return node != nullptr && node->spec.hosts.size() > 1;
 }
 
@@ -120,7 +124,8 @@ std::optional<Stints::Window> Stints::window_of(const std::string& chain, const 
 }
 
 // Each stint's lead names the phase of the host before, and so that one's last instance.
-bool Stints::has_next_instance(const std::string& chain, NodeIndex source, const Cycles& cycles, Micros from_us) const {
+Micros Stints::next_instance_us(const std::string& chain, NodeIndex source, const Cycles& cycles,
+                                Micros from_us) const {
   const HostedEnd end{source, true};
   const Micros period_us = cycles.length_us();
   Micros name_us = from_us;
@@ -130,7 +135,7 @@ bool Stints::has_next_instance(const std::string& chain, NodeIndex source, const
         names_phase ? cycles.first_release(period_us - stint.former_lead_us, stint.from_us) : stint.from_us;
     if (from_us > due_us - period_us) name_us = std::max(name_us, stint.from_us);
   }
-  return window_of(chain, end, name_us).has_value();
+  return name_us;
 }
 
 // After its window the next host has served later instances. But a stall that is too short to be a fault costs none.

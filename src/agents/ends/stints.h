@@ -71,20 +71,27 @@ class Stints {
 
   // None if the instance is another host's.
   [[nodiscard]] std::optional<Window> window_of(const std::string& chain, const HostedEnd& end, Micros name_us) const;
-  // Whether the source's first instance from that time on is this agent's. All its hosts agree on that.
-  [[nodiscard]] bool has_next_instance(const std::string& chain, NodeIndex source, const Cycles& cycles,
-                                       Micros from_us) const;
+  // A time in the stint that has the source's first instance from `from_us` on. All its hosts agree on that stint.
+  [[nodiscard]] Micros next_instance_us(const std::string& chain, NodeIndex source, const Cycles& cycles,
+                                        Micros from_us) const;
   // The host before may still be serving it.
   [[nodiscard]] bool is_contested(const std::string& chain, const HostedEnd& end, Micros name_us) const {
     return !pact_.empty() && pact_.is_contested({chain, end}, name_us, now_.local);
   }
   // Call it for each turn and each word, once its window has begun. Returns whether this agent may give it.
   bool serve(const std::string& chain, const HostedEnd& end, const Instance& instance);
-  // As in HostPact.
+  // These three as in HostPact.
   void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
     if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
   }
+  void hand_on(const std::string& chain, NodeIndex sink, const protocol::PartsTold& parts) {
+    pact_.hand_on({chain, {sink}}, parts);
+  }
+  [[nodiscard]] std::optional<protocol::PartsTold> handed_on(const std::string& chain, NodeIndex sink) const {
+    return pact_.handed_on({chain, {sink}});
+  }
   [[nodiscard]] bool is_hosted(NodeIndex device) const;
+  [[nodiscard]] bool has_several_hosts(NodeIndex device) const;
   // Until when no other agent can serve a later instance than this one, as far as is known now.
   [[nodiscard]] Micros alone_until_local(const std::string& chain, const HostedEnd& end, Micros name_us) const;
   // Where this agent last has to pass the end on, or -kNever.

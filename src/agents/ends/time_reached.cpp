@@ -17,14 +17,11 @@ constexpr Micros kToForgetAGap = 16;
 
 }  // namespace
 
-void TimeReached::open(const std::string& node, const dataplane::Moment& now) try {
+void TimeReached::open(const std::string& node, const dataplane::Moment& now) {
   if (std::exchange(is_open_, true)) return;
   shelf_ = host_.shelf_for({attachment::Role::source, node});
-  const std::string bytes = shelf_ ? shelf_->read() : "";
-  mark_ = bytes.empty() ? Mark{cluster_, on_disk_us_, on_disk_us_} : Decoder(bytes).get<Mark>();
+  mark_ = read_from<Mark>(shelf_.get()).value_or(Mark{cluster_, on_disk_us_, on_disk_us_});
   wait_for_mark(now.plant);
-} catch (const DecodeError&) {
-  // A damaged shelf says no more than an empty one.
 }
 
 void TimeReached::set_clock(const SetClock& clock, const dataplane::Moment& now) {

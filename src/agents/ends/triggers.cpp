@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/timers.h"
+
 namespace hollowmere::carrier {
 namespace {
 
@@ -13,6 +15,8 @@ using protocol::Frame;
 constexpr Micros kOutlastsTurns = 2 * kSecond;
 // A source lets go of its camera if its next turn is so late, since another host may need that.
 constexpr Micros kLateTurn = 100 * kMillisecond;
+// A push waits for so long while its agent cannot be sure that the camera is still its own, as after a stall.
+constexpr Micros kLongestDoubt = micros(timers::kTableWait + timers::kTimeToHear);
 constexpr std::size_t kMostUnexpected = 4 * kLargestBurst;
 
 }  // namespace
@@ -25,9 +29,35 @@ Triggers::Key Triggers::key_of(const attachment::Program& source) {
   return {chain_key(source.name), key_of_name(source.node)};
 }
 
-void Triggers::expect(const Flow& flow, std::size_t place, Micros first_turn_us) {
-  Camera& camera = cameras_[key_of(flow, place)];
+Triggers::Camera& Triggers::camera_of(const Flow& flow, std::size_t place) {
+  const auto [found, is_new] = cameras_.try_emplace(key_of(flow, place));
+  Camera& camera = found->second;
   camera.device = flow.path[place];
+  if (!is_new) return camera;
+  camera.shelf = host_.shelf_for_parts({Role::source, flow.places[place].node->spec.id, flow.holding.spec->id});
+  if (const auto kept = read_from<Kept>(camera.shelf.get())) {
+    camera.queue.begin(kept->count);
+    camera.counted_us = std::clamp<Micros>(kept->counted_us, 0, now_.plant);
+  }
+  return camera;
+}
+
+// Begins a new series if another host may have had the camera since this one last did. Its stints tell of that, unless
+// the chain has been gone meanwhile.
+void Triggers::count_in(Camera& camera, const Stints::Window& window) const {
+  const bool takes_over = window.first_us > camera.counted_us;
+  const bool was_gone = now_.plant - kOutlastsTurns > camera.counted_us && stints_.has_several_hosts(camera.device);
+  if (takes_over || was_gone || camera.counted_us == -kNever)
+    camera.queue.begin({now_.plant, takes_over && now_.plant < window.first_us + kOutlastsTurns ? window.first_us : 0});
+  camera.counted_us = std::max({camera.counted_us, window.first_us, now_.plant});
+}
+
+void Triggers::keep(const Camera& camera) {
+  if (camera.shelf) camera.shelf->write(encode(Kept{camera.queue.count(), camera.counted_us}));
+}
+
+void Triggers::expect(const Flow& flow, std::size_t place, Micros first_turn_us) {
+  Camera& camera = camera_of(flow, place);
   camera.first_turn_us = first_turn_us;
   if (camera.last.name_us < now_.plant - kOutlastsTurns) camera.spec = flow.holding.spec;
   if (const auto before = unexpected_.extract(key_of(flow, place))) {
@@ -37,22 +67,15 @@ void Triggers::expect(const Flow& flow, std::size_t place, Micros first_turn_us)
 
 void Triggers::open(const Flow& flow, const Frame& frame, Micros until_us, std::uint32_t pace_kbps) {
   const Key key = key_of(flow, frame.hop);
-  Camera& camera = cameras_[key];
+  Camera& camera = camera_of(flow, frame.hop);
   const Instance instance(Cycles(flow), frame.release_us);
   for (Turn& turn : camera.turns) {
     if (turn.instance.has_cycle_of(instance)) return share(turn, flow, frame);
   }
   if (!instance.follows(camera.last)) return;
-  camera.device = flow.path[frame.hop];
   camera.spec = flow.holding.spec;
-  const std::optional<Stints::Window> window =
-      stints_.window_of(camera.spec->id, {camera.device, true}, frame.release_us);
-  if (window && window->first_us > camera.last.name_us) {
-    // The end of a burst may have been waiting for this stint.
-    const Micros burst_us = Micros{camera.spec->trigger.burst} * flow.period_us;
-    camera.queue.begin_anew(
-        std::clamp(camera.last.name_us + 1, window->first_us - burst_us, window->first_us - flow.period_us));
-  }
+  count_in(camera, stints_.window_of(camera.spec->id, {camera.device, true}, frame.release_us).value());
+  keep(camera);
   camera.turns.push_back({.instance = instance,
                           .until_us = until_us,
                           .follows_a_break = instance.start_us > camera.last.end_us,
@@ -94,7 +117,8 @@ void Triggers::answer(Key key, Camera& camera, Micros over_us) {
     const bool is_ready = camera.queue.is_ready_for(*turn.spec, name_us, turn.follows_a_break);
     const bool may_send = now_.plant <= turn.until_us;
     if (!is_ready && may_send && name_us > over_us) break;
-    Message& message = turn.answer.emplace(camera.queue.take(*turn.spec, name_us, may_send));
+    const bool is_last = !stints_.window_of(turn.spec->id, {camera.device, true}, name_us + turn.spec->period_us);
+    Message& message = turn.answer.emplace(camera.queue.take(*turn.spec, name_us, may_send, is_last));
     if (message.is_nothing() && !attached_.contains(key)) message.drop(Fate::absent);
     if (message.cause() == attachment::Cause::none) report_.observations.push_back(turn.subject);
     for (const Frame& frame : std::exchange(turn.waiting, {})) send(turn, frame);
@@ -116,43 +140,81 @@ void Triggers::Camera::line_up(Micros taken_us) {
   ready_us = std::clamp(ready_us + period_us, taken_us, taken_us + (spec->trigger.burst - 1) * period_us);
 }
 
-// Whether the frame that has last been lined up gets one of this host's instances.
-bool Triggers::falls_to_this_host(const Camera& camera) const {
+// Of the stint in which the frame that has last been lined up gets its instance. None unless that is this host's alone.
+std::optional<Stints::Window> Triggers::window_for_push(const Camera& camera) const {
   const Spec& spec = *camera.spec;
+  const HostedEnd end{camera.device, true};
   // The first instance would come too late for an earlier frame. But one that another host has left must get its word.
-  const bool takes_over = !stints_.window_of(spec.id, {camera.device, true}, camera.first_turn_us);
+  const bool takes_over = !stints_.window_of(spec.id, end, camera.first_turn_us);
   const Micros wanted_from_us = camera.first_turn_us - (takes_over ? spec.period_us : 0);
   if (now_.plant > camera.last.name_us + kOutlastsTurns &&
       (camera.ready_us < wanted_from_us || now_.plant > camera.first_turn_us + kOutlastsTurns))
-    return false;
-  return stints_.has_next_instance(spec.id, camera.device, Cycles(spec), camera.ready_us);
+    return std::nullopt;
+  const auto next_from = [&](Micros us) { return stints_.next_instance_us(spec.id, camera.device, Cycles(spec), us); };
+  const Micros name_us = next_from(camera.ready_us);
+  if (stints_.is_unsure_of(spec.id, end) || stints_.is_contested(spec.id, end, name_us)) return std::nullopt;
+  // A frame that comes late still needs an instance of that stint, to say so.
+  const auto open = std::ranges::find_if(camera.turns, [](const Turn& turn) { return !turn.answer; });
+  const Micros free_us =
+      open != camera.turns.end() ? open->instance.name_us : std::max(camera.last.name_us + 1, now_.plant);
+  const auto window = stints_.window_of(spec.id, end, name_us);
+  const auto later = stints_.window_of(spec.id, end, std::max(name_us, next_from(free_us)));
+  return window && later && window->first_us == later->first_us ? window : std::nullopt;
+}
+
+Micros Triggers::trigger_of(const attachment::Push& push) const {
+  return now_.plant - std::min(now_.local - micros(push.taken), kLongestGap);
 }
 
 void Triggers::on_push(attachment::Push push) {
-  const attachment::Program source = push.source;
-  const auto found = cameras_.find(key_of(source));
-  // A camera's own clock may be a little ahead.
-  const Micros taken_us = now_.plant - std::clamp<Micros>(now_.local - micros(push.taken), 0, kLongestGap);
+  const Key key = key_of(push.source);
+  push.taken = std::min(push.taken, host_time(now_.local));  // a camera's own clock may be a little ahead
+  const auto found = cameras_.find(key);
   if (found == cameras_.end()) {
-    std::deque<Micros>& times = unexpected_[key_of(source)];
+    std::deque<Micros>& times = unexpected_[key];
     if (times.size() == kMostUnexpected) times.pop_front();
-    times.push_back(taken_us);
-    return host_.answer_push(source, Uptake::not_running);
+    times.push_back(trigger_of(push));
+    return host_.answer_push(push.source, Uptake::not_running);
   }
-  Camera& camera = found->second;
-  camera.line_up(taken_us);
-  if (!falls_to_this_host(camera)) return host_.answer_push(source, Uptake::not_running);
-  host_.answer_push(source, camera.queue.push(*camera.spec, std::move(push), taken_us));
-  answer(found->first, camera);
+  found->second.line_up(trigger_of(push));
+  found->second.asked = std::move(push);
+  found->second.asked_us = now_.plant;
+  unanswered_.push_back(key);
+}
+
+void Triggers::answer_pushes() {
+  for (const Key& key : std::exchange(unanswered_, {})) {
+    if (const auto found = cameras_.find(key); found != cameras_.end() && found->second.asked)
+      answer_push(key, found->second);
+  }
+}
+
+void Triggers::answer_push(Key key, Camera& camera) {
+  if (now_.plant < camera.asked_us + kLongestDoubt && stints_.is_unsure_of(camera.spec->id, {camera.device, true}))
+    return unanswered_.push_back(key);
+  attachment::Push push = *std::exchange(camera.asked, std::nullopt);
+  const attachment::Program source = push.source;
+  const std::optional<Stints::Window> window = window_for_push(camera);
+  if (!window) return host_.answer_push(source, Uptake::not_running);
+  count_in(camera, *window);
+  const Micros taken_us = trigger_of(push);
+  const Uptake uptake = camera.queue.push(*camera.spec, std::move(push), taken_us);
+  keep(camera);
+  host_.answer_push(source, uptake);
+  answer(key, camera);
 }
 
 void Triggers::on_presence(const attachment::Presence& presence) {
   if (presence.program.role != Role::source) return;
   presence.processes > 0 ? void(attached_.insert(key_of(presence.program)))
                          : void(attached_.erase(key_of(presence.program)));
+  // Another process must not get the answer.
+  if (const auto camera = cameras_.find(key_of(presence.program)); camera != cameras_.end() && presence.processes == 0)
+    camera->second.asked.reset();
 }
 
 void Triggers::sweep() {
+  answer_pushes();
   if (now_.plant < swept_us_ + kSecond) return;
   swept_us_ = now_.plant;
   absl::erase_if(cameras_, [&](const auto& one) {
@@ -162,6 +224,9 @@ void Triggers::sweep() {
 }
 
 void Triggers::clear() {
+  for (auto& [key, camera] : cameras_) {
+    if (camera.asked) host_.answer_push(camera.asked->source, Uptake::not_running);
+  }
   cameras_.clear();
   unexpected_.clear();
   answered_.clear();

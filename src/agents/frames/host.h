@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "attachment/attachments.h"
+#include "base/codec.h"
 
 namespace hollowmere::carrier {
 
@@ -17,6 +19,15 @@ class Shelf {
   [[nodiscard]] virtual std::string read() const = 0;
   virtual void write(std::string_view bytes) = 0;
 };
+
+// What is on it, if there is a shelf and that is neither empty nor damaged.
+template <class Kept>
+std::optional<Kept> read_from(const Shelf* shelf) try {
+  const std::string bytes = shelf != nullptr ? shelf->read() : "";
+  return bytes.empty() ? std::nullopt : std::optional(Decoder(bytes).get<Kept>());
+} catch (const DecodeError&) {
+  return std::nullopt;
+}
 
 // What the carrier needs of its machine, apart from the network. No call waits, or calls back.
 class Host {
@@ -37,9 +48,14 @@ class Host {
     return false;
   }
 
-  // For the states that the agent keeps for a sink. Given a source, it is for ends/time_reached.h.
+  // For the states that the agent keeps for a sink. Given a source with no name, it is for ends/time_reached.h.
   // Null if the host has no place that outlasts the process.
   virtual std::unique_ptr<Shelf> shelf_for(const attachment::Program& /*sink*/) { return nullptr; }
+
+  std::unique_ptr<Shelf> shelf_for_parts(attachment::Program end) {
+    end.name += end.role == attachment::Role::source ? "\npushed" : "\ntold";
+    return shelf_for(end);
+  }
 
  protected:
   ~Host() = default;

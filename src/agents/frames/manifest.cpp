@@ -1,11 +1,20 @@
 #include "frames/manifest.h"
 
-#include <vector>
+#include <algorithm>
 
 #include "base/codec.h"
 
 namespace hollowmere::carrier {
 namespace {
+
+struct Head {
+  Micros series = 0;
+  Micros follows_us = 0;
+  Micros ends_us = 0;
+  std::uint64_t count = 0;
+  std::uint16_t recipe = 0;
+  PACKED_FIELDS;
+};
 
 // Times that count back from a later one take fewer bytes.
 struct SentPart {
@@ -28,9 +37,7 @@ void Manifest::add(Part part) {
 std::string Manifest::encode(Micros instance_us) {
   std::string bytes;
   Encoder encoder(bytes);
-  encoder.put(began_us);
-  encoder.put(count);
-  encoder.put(recipe);
+  encoder.put(Head{series, follows_us, ends_us, count, recipe});
   for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
     const std::size_t size = bytes.size();
     encoder.put(SentPart{instance_us - part->instance_us, part->instance_us - part->taken_us, part->fate,
@@ -44,15 +51,16 @@ std::string Manifest::encode(Micros instance_us) {
 }
 
 const Part* Manifest::frame_of(Micros instance_us) const {
-  const bool has_one = !parts.empty() && parts.back().instance_us == instance_us && parts.back().fate == Fate::on_time;
-  return has_one ? &parts.back() : nullptr;
+  const auto is_sent = [&](const Part& part) { return part.instance_us == instance_us && part.fate == Fate::on_time; };
+  const auto found = std::ranges::find_if(parts, is_sent);
+  return found == parts.end() ? nullptr : &*found;
 }
 
 std::optional<Manifest> manifest_of(const Message& message) try {
   if (message.manifest.empty()) return std::nullopt;
   Decoder decoder(message.manifest);
-  Manifest manifest{.began_us = decoder.get<Micros>(), .count = decoder.get<std::uint64_t>()};
-  manifest.recipe = decoder.get<std::uint16_t>();
+  const auto head = decoder.get<Head>();
+  Manifest manifest{head.series, head.follows_us, head.ends_us, head.count, {}, head.recipe};
   while (!decoder.done()) {
     auto sent = decoder.get<SentPart>();
     if (!is_instant(sent.instance_before_us) || !is_instant(sent.taken_before_us) || sent.fate > Fate::on_time ||

@@ -3,6 +3,9 @@
 // What each message of a triggered chain says of its source's parts. It names its own, and as many of those before it
 // as fit. So a sink learns the tag of a frame that was lost from whichever message comes next, and an empty one will
 // do.
+//
+// A host counts the parts that it takes in one *series*, which outlasts its agent's process. When the camera goes to
+// another host, that one begins its own.
 
 #include <cstdint>
 #include <deque>
@@ -14,7 +17,7 @@
 
 namespace hollowmere::carrier {
 
-// A chain that comes back within this time still tells its sinks of the parts that it had lost.
+// A chain or an agent that comes back within this time still tells its sinks of the parts that it had lost.
 inline constexpr Micros kPartsAreRemembered = 60 * kSecond;
 
 // One pushed frame. Times are the plant's.
@@ -27,7 +30,10 @@ struct Part {
 };
 
 struct Manifest {
-  Micros began_us = 0;       // the first instance of this count; another host or process begins its own
+  Micros series = 0;  // when it began, which names it
+  // No part lies between a series that ends and one that follows from no later time. Each is 0 if it is not known.
+  Micros follows_us = 0;
+  Micros ends_us = 0;
   std::uint64_t count = 0;   // of the parts so far
   std::deque<Part> parts;    // the last of those
   std::uint16_t recipe = 0;  // of the message's own frame: from 1 among its spec's, or 0 for none

@@ -108,6 +108,7 @@ struct Outcome {
   NodeIndex node = 0;
   Micros deadline_us = 0;
   Micros cycle_us = 0;
+  std::uint32_t parts = 0;  // it is not of the instance, but of so many parts that were told with it
 };
 
 // A frame has been dropped here (frames/drop_notes.h).

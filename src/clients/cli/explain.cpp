@@ -202,6 +202,8 @@ void print_counts(const json::value& measured, const std::string& where) {
   say("Measured{}: {} of {} cycles missed, a rate of {}.", where,
       integer_of(measured, "cycles") - integer_of(measured, "on_time"), text_of(measured, "cycles"),
       rate_text(number_of(measured, "miss_rate")));
+  if (!text_of(measured, "parts").empty())
+    say("  Parts with a result in time: {} of {}.", text_of(measured, "parts_on_time"), text_of(measured, "parts"));
   if (!text_of(measured, "unobserved").empty()) {
     say("  Not counted: {} that nobody observed, around restarts of the sink's agent.",
         counted(integer_of(measured, "unobserved"), "cycle"));

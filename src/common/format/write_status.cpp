@@ -291,6 +291,10 @@ void write_deliveries(std::string& out, std::span<const Delivery> chains) {
     put(out, R"(,"on_time":)", chain.on_time);
     put(out, R"(,"longest_gap_cycles":)", chain.longest_gap_cycles);
     if (chain.unobserved > 0) put(out, R"(,"unobserved":)", chain.unobserved);
+    if (chain.parts_on_time + chain.parts_missed > 0) {
+      put(out, R"(,"parts":)", chain.parts_on_time + chain.parts_missed);
+      put(out, R"(,"parts_on_time":)", chain.parts_on_time);
+    }
     const char* before = R"(,"missed":{")";
     for (const MissCause& cause : kMissCauses) {
       if (!cause.is_shown(chain)) continue;

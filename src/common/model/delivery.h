@@ -36,6 +36,9 @@ struct Delivery {
   std::uint32_t sink_key = 0;  // tells that node from one that has its index in another epoch; 0 if it is not known
   // Cycles in which neither the sink's agent nor a controller was watching. They are not among `cycles`.
   std::uint64_t unobserved = 0;
+  // Of a triggered chain, whose cycles are its standing ones: the parts that its sink has had a word or a count for.
+  std::uint64_t parts_on_time = 0;
+  std::uint64_t parts_missed = 0;
   bool is_named_later = false;  // it is a row of release 0.3.0, and has its `sink` from name_old_rows
   // Of a graph, as users see it: in the spec's order. The counts above are of whichever was the first at the time.
   Unstored<std::vector<Delivery>> sinks = {};
@@ -47,7 +50,8 @@ struct Delivery {
   void add(const Delivery& other);
 
   TAGS(id = 1, on_time = 2, jitter = 3, no_grant = 4, host_lag = 5, lost = 6, longest_gap_cycles = 7, absent = 8,
-       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30, unobserved = 31, is_named_later = 32);
+       overran = 9, failed = 10, too_large = 11, sink = 12, sink_key = 30, unobserved = 31, is_named_later = 32,
+       parts_on_time = 33, parts_missed = 34);
 };
 
 // Agents and controllers count a line in a row with its id, and a graph in one for each sink and place in the spec.
@@ -95,6 +99,8 @@ inline std::uint64_t Delivery::cycles() const {
 inline void Delivery::add(const Delivery& other) {
   on_time += other.on_time;
   unobserved += other.unobserved;
+  parts_on_time += other.parts_on_time;
+  parts_missed += other.parts_missed;
   for (const MissCause& cause : kMissCauses) this->*cause.count += other.*cause.count;
   longest_gap_cycles = std::max(longest_gap_cycles, other.longest_gap_cycles);
   if (other.sink) sink = other.sink;

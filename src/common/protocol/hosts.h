@@ -35,6 +35,18 @@ struct StintsVersion {
   TAGS(ledger_us = 1, revision = 2, inferences = 3, inferred_by = 4);
 };
 
+// How far a triggered chain's sink has been told of its parts (ends/part_words.h).
+struct PartsTold {
+  Micros series = 0;  // these three are as in the last manifest (frames/manifest.h)
+  std::uint64_t count = 0;
+  Micros ends_us = 0;
+  Micros until_us = 0;  // the first instance that has yet to be looked at
+  // In place of the first three: the sink has been told of no part from this instance on.
+  std::optional<Micros> none_from_us;
+  bool operator==(const PartsTold&) const = default;
+  TAGS(series = 1, count = 2, ends_us = 3, until_us = 4, none_from_us = 5);
+};
+
 // What a host knows of one source or sink.
 struct EndNews {
   std::string chain;
@@ -44,9 +56,10 @@ struct EndNews {
   Micros served_us = 0;  // the last instance that the sender has served, or 0
   Micros served_cycle_from_us = 0;
   Micros served_cycle_until_us = 0;
-  Micros backlog_until_us = 0;  // the sender's sink has yet to take results, which are good until then; or 0
+  Micros backlog_until_us = 0;     // the sender's sink has yet to take results, which are good until then; or 0
+  std::optional<PartsTold> parts;  // at the end of the sender's last stint
   TAGS(chain = 1, end = 2, version = 3, stints = 4, served_us = 5, served_cycle_from_us = 6, served_cycle_until_us = 7,
-       backlog_until_us = 8);
+       backlog_until_us = 8, parts = 9);
 };
 
 struct HostWord {

@@ -317,7 +317,8 @@ struct BeginDuty {
   std::string chain;
   Duty duty;
   bool attached = false;
-  TAGS(chain = 1, duty = 2, attached = 3);
+  bool is_triggered = false;
+  TAGS(chain = 1, duty = 2, attached = 3, is_triggered = 4);
 };
 
 // Periods that do not end by `until_us` were not due. If an attached chain ends while it has no duty, its sinks get one

@@ -207,6 +207,8 @@ void add_counts(Object& out, const Delivery& seen) {
       .add("longest_gap_cycles", seen.longest_gap_cycles)
       .add("miss_rate", missed_cycles / std::max(1.0, static_cast<double>(seen.cycles())));
   if (seen.unobserved > 0) out.add("unobserved", seen.unobserved);
+  if (const std::uint64_t parts = seen.parts_on_time + seen.parts_missed; parts > 0)
+    out.add("parts", parts).add("parts_on_time", seen.parts_on_time);
   Object missed(out.key("missed"));
   for (const MissCause& cause : kMissCauses) {
     if (cause.is_shown(seen)) missed.add(cause.name, seen.*cause.count);

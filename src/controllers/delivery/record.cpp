@@ -21,7 +21,8 @@ SinkRecord merge(const SinkRecord& one, const SinkRecord& other) {
 std::uint64_t checksum(const SinkRecord& record) {
   auto sum = static_cast<std::uint64_t>(record.counted_us + record.silent_us + record.presumed_us);
   for (const Delivery& row : *record.chains)
-    sum += (row.is_named_later ? 2 : 1) + row.cycles() + row.unobserved + (row.longest_gap_cycles << 32);
+    sum += (row.is_named_later ? 2 : 1) + row.cycles() + row.unobserved + row.parts_on_time + row.parts_missed +
+           (row.longest_gap_cycles << 32);
   return sum;
 }
 

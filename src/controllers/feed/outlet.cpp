@@ -272,7 +272,10 @@ void Outlet::tell_duties(const Chain& before, const Chain& after, Duration hold,
   }
   if (!after.duty) return;
   for (const Duty& duty : duties_of(*after.duty)) {
-    const auto begin = [&] { return protocol::BeginDuty{after.id(), duty, is_attached_duty(after)}; };
+    const auto begin = [&] {
+      return protocol::BeginDuty{after.id(), duty, is_attached_duty(after),
+                                 static_cast<bool>(after.leading().spec->trigger)};
+    };
     tell_hosts(std::array{sink_host(duty)}, begin, hold, now);
   }
 }

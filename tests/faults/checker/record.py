@@ -18,8 +18,8 @@ Attached programs write the rest. Each entry has their `role`, `node`, `name` an
 turn      chain, instance, stage, version, inputs: `inputs` has the version and the maker of each, or null for
           one that is not what was sent. A maker is a stage's number, or 0 for a source.
 result    chain, instance, cause, skipped, content (as an input), programs and their nodes, age_us, late_us
-push      chain, tag, taken_us: an agent has taken that part's frame
-part      chain, tag, cause, skipped, age_us, deadline_us, content (the tag that its payload names): a sink's word
+push      chain, tag, taken_us, host, is_taken: null before the call, and then its answer, if an agent gave one
+part      chain, tag, host, cause, skipped, may_have_skipped, late_us, content (the tag in its payload): a sink's word
 
 A record may be split over several files, in any way.
 """
