@@ -13,11 +13,14 @@
 static const char usage[] =
     "Usage: hollowmere-gige-source --node DEVICE --chain ID --camera ADDRESS [OPTION]...\n"
     "Sends the pictures of a GigE Vision camera into a chain. If that has a `trigger`, each goes as soon as it has\n"
-    "come, and its tag is the camera's number for it, in 8 bytes.\n\n"
+    "come, with a number of 8 bytes as its tag.\n\n"
     "  --node DEVICE      The camera's id in the plant\n"
     "  --chain ID         The chain\n"
     "  --camera ADDRESS   The camera's IPv4 address\n"
     "  --set FEATURES     GenICam features to set first, such as 'Width=2048 PixelFormat=Mono8'; may be repeated\n"
+    "  --tag CHUNK        The chunk of each picture that has its tag, such as ChunkCounterValue [default: its frame "
+    "id]\n"
+    "  --recipe CHUNK     The chunk whose number names its recipe, such as ChunkLineStatusAll\n"
     "  --trigger          Trigger one picture for each period. Otherwise the camera's own clock or input does\n"
     "  --lead-us N        How long before each release to trigger, or to send a waiting picture [default: 2000]\n"
     "  --link-mbps N      The speed of the camera's cable, for its packet delay [default: 1000]\n";
@@ -49,7 +52,7 @@ enum { MOST_LOST_PICTURES = 256 };
 enum { FRAME_OVERHEAD = 42 };
 
 struct options {
-  const char *node, *chain, *camera;
+  const char *node, *chain, *camera, *tag_chunk, *recipe_chunk;
   GPtrArray* features;
   int triggers;
   int64_t lead_us, link_mbps;
@@ -65,6 +68,7 @@ struct camera {
   const struct options* options;
   ArvCamera* control;
   ArvStream* stream;
+  ArvChunkParser* chunks;
   _Atomic int64_t heartbeat_us; /* when the last one was sent that found this program in control, or 0 */
   int64_t exposure_us, packet_delay_ns;
   int64_t set_up_us; /* the least time in which it was taken and set up, or 0 */
@@ -115,16 +119,25 @@ static int64_t number_in(const char* option, const char* text, gint64 least, gin
 }
 
 static struct options read_options(int count, char** arguments) {
-  static const struct option known[] = {
-      {"node", 1, NULL, 'n'},      {"chain", 1, NULL, 'c'},   {"camera", 1, NULL, 'a'},
-      {"set", 1, NULL, 's'},       {"trigger", 0, NULL, 't'}, {"lead-us", 1, NULL, 'l'},
-      {"link-mbps", 1, NULL, 'm'}, {"help", 0, NULL, 'h'},    {0}};
+  static const struct option known[] = {{"node", 1, NULL, 'n'},
+                                        {"chain", 1, NULL, 'c'},
+                                        {"camera", 1, NULL, 'a'},
+                                        {"set", 1, NULL, 's'},
+                                        {"trigger", 0, NULL, 't'},
+                                        {"lead-us", 1, NULL, 'l'},
+                                        {"link-mbps", 1, NULL, 'm'},
+                                        {"tag", 1, NULL, 'g'},
+                                        {"recipe", 1, NULL, 'r'},
+                                        {"help", 0, NULL, 'h'},
+                                        {0}};
   struct options options = {.features = g_ptr_array_new(), .lead_us = 2000, .link_mbps = 1000};
   for (int letter; (letter = getopt_long(count, arguments, "h", known, NULL)) != -1;) {
     if (letter == 'n') options.node = optarg;
     if (letter == 'c') options.chain = optarg;
     if (letter == 'a') options.camera = optarg;
     if (letter == 's') g_ptr_array_add(options.features, optarg);
+    if (letter == 'g') options.tag_chunk = optarg;
+    if (letter == 'r') options.recipe_chunk = optarg;
     if (letter == 't') options.triggers = 1;
     if (letter == 'l') options.lead_us = number_in("--lead-us", optarg, 0, 60000000);
     if (letter == 'm') options.link_mbps = number_in("--link-mbps", optarg, 1, 400000);
@@ -299,10 +312,21 @@ static int take_camera(struct camera* camera, int64_t until_us) {
   return 1;
 }
 
+static void require_chunk(struct camera* camera, const char* option, const char* chunk) {
+  if (!chunk) return;
+  if (!ARV_IS_GC_INTEGER(arv_device_get_feature(ARV_DEVICE(device_of(camera)), chunk))) {
+    leave_camera(camera);
+    quit(BAD_INPUT, "%s: the camera has no integer called %s", option, chunk);
+  }
+  if (!camera->chunks) camera->chunks = arv_camera_create_chunk_parser(camera->control);
+}
+
 /* If the camera is free, mistakes in the options show now, and not at the first turn. */
 static void open_camera(struct camera* camera, const struct options* options) {
   camera->options = options;
   camera->control = connect_to(options->camera);
+  require_chunk(camera, "--tag", options->tag_chunk);
+  require_chunk(camera, "--recipe", options->recipe_chunk);
   g_thread_unref(g_thread_new("heartbeats", send_heartbeats, camera));
   if (arv_gv_device_is_controller(device_of(camera)) && take_camera(camera, 0)) return leave_camera(camera);
   fprintf(stderr, "hollowmere-gige-source: another program controls the camera at %s for now\n", options->camera);
@@ -474,14 +498,36 @@ static void serve_turn(struct hm_program* source, const struct hm_turn* turn, st
   (options->triggers ? send_triggered : send_waiting)(source, turn, camera);
 }
 
-/* Without a picture, the sinks hear that the part has failed. */
-static void push_part(struct hm_program* source, guint64 id, ArvBuffer* picture, int64_t taken_us) {
-  size_t bytes = 0;
-  const void* data = picture ? arv_buffer_get_data(picture, &bytes) : NULL;
-  const guint64 tag = GUINT64_TO_LE(id);
-  const enum hm_uptake uptake = hm_push(source, data, bytes, taken_us, &tag, sizeof tag, NULL);
+/* Returns whether the picture has that chunk. */
+static int read_chunk(const struct camera* camera, ArvBuffer* picture, const char* chunk, gint64* number) {
+  if (!picture) return 0;
+  g_autoptr(GError) error = NULL;
+  if (arv_buffer_has_chunks(picture))
+    *number = arv_chunk_parser_get_integer_value(camera->chunks, picture, chunk, &error);
+  if (arv_buffer_has_chunks(picture) && !error) return 1;
+  complain("a picture lacks the chunk for --tag or --recipe; --set ChunkModeActive, ChunkSelector and ChunkEnable");
+  return 0;
+}
+
+/* Without a picture or its chunks, the sinks hear that the part has failed. Its tag is empty if that is unknown. */
+static void push_part(struct hm_program* source, const struct camera* camera, guint64 id, ArvBuffer* picture,
+                      int64_t taken_us) {
+  const struct options* options = camera->options;
+  gint64 number = (gint64)id, recipe_number = 0;
+  const int has_tag = !options->tag_chunk || read_chunk(camera, picture, options->tag_chunk, &number);
+  const int has_recipe = !options->recipe_chunk || read_chunk(camera, picture, options->recipe_chunk, &recipe_number);
+  const gint64 tag = GINT64_TO_LE(number);
+  const size_t tag_bytes = has_tag ? sizeof tag : 0;
+  if (picture && has_tag && has_recipe) {
+    g_autofree char* recipe = options->recipe_chunk ? g_strdup_printf("%" G_GINT64_FORMAT, recipe_number) : NULL;
+    size_t bytes = 0;
+    const void* data = arv_buffer_get_data(picture, &bytes);
+    const enum hm_uptake uptake = hm_push(source, data, bytes, taken_us, &tag, tag_bytes, recipe);
+    if (uptake != HM_TAKEN) complain(hm_uptake_text(uptake));
+    if (uptake != HM_FRAME_TOO_LARGE && uptake != HM_NO_SUCH_RECIPE) return;
+  }
+  const enum hm_uptake uptake = hm_push(source, NULL, 0, taken_us, &tag, tag_bytes, NULL);
   if (uptake != HM_TAKEN) complain(hm_uptake_text(uptake));
-  if (uptake == HM_FRAME_TOO_LARGE) push_part(source, id, NULL, taken_us);
 }
 
 /* For a chain with a trigger. The agent holds a burst, so no picture waits here. */
@@ -504,11 +550,11 @@ static void push_next_picture(struct hm_program* source, struct camera* camera) 
     complain("pictures were lost");
     const guint64 lost = camera->last_id > last_id ? camera->last_id - last_id - 1 : camera->last_id + 0xfffe - last_id;
     for (guint64 id = last_id + 1; id <= last_id + MIN(lost, MOST_LOST_PICTURES); ++id)
-      push_part(source, camera->last_id > last_id ? id : (id - 1) % 0xffff + 1, NULL, taken_us);
+      push_part(source, camera, camera->last_id > last_id ? id : (id - 1) % 0xffff + 1, NULL, taken_us);
   }
   const int is_whole = arv_buffer_get_status(picture) == ARV_BUFFER_STATUS_SUCCESS;
   if (!is_whole) complain("a picture has lost packets; check the cable, the packet size and net.core.rmem_max");
-  push_part(source, camera->last_id, is_whole ? picture : NULL, taken_us);
+  push_part(source, camera, camera->last_id, is_whole ? picture : NULL, taken_us);
   arv_stream_push_buffer(camera->stream, picture);
 }
 

@@ -126,6 +126,17 @@ class GigeSource(bench.Bench):
         self.require_no_silent_loss(self.heard(None, 10))
         self.assertIn("faster than the chain", "".join(self.lines("program")))
 
+    def test_n2563_a_pictures_chunks_give_its_tag_and_its_recipe(self):
+        self.run_chain("--set", "AcquisitionFrameRate=4", "--tag", "ChunkCounterValue", "--recipe",
+                       "ChunkLineStatusAll", plant=hosted_plant(), deadline_us=2_000_000, quirks=["--chunks"],
+                       trigger={"min_gap_us": 100_000, "burst": 2}, recipes={"0": "a", "1": "b"})
+        self.heard(None, 3)
+        words = [word for word in self.heard("failed", 1) if word["tag"]]
+        self.assertTrue(all(word["tag"] > 7000 for word in words), words)
+        self.assertEqual([word for word in words if (word["tag"] - 7000) % 3 == 2 and not word["cause"]], [])
+        self.assertIn("no such recipe", "".join(self.lines("program")))
+        self.assertEqual(self.source("--tag", "ChunkOfNothing").wait(), 2)
+
     def test_a_triggered_camera_takes_one_picture_for_each_period(self):
         self.run_chain("--trigger", "--lead-us", 60_000, "--set", "AcquisitionFrameRate=200")
         words = self.heard(None, 10)

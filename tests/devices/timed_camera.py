@@ -20,6 +20,7 @@ parser.add_argument("--ids-anew", action="store_true", help="number the pictures
 parser.add_argument("--clock", action="store_true", help="stamp the pictures by a clock of its own")
 parser.add_argument("--queues", action="store_true", help="obey triggers that come while it is busy")
 parser.add_argument("--burst", type=int, default=1, help="take so many pictures at a time, 2 ms apart")
+parser.add_argument("--chunks", action="store_true", help="end each picture with a counter and the state of its inputs")
 QUIRKS = parser.parse_args()
 ADDRESS = "127.0.0.1"
 ARAVIS = ctypes.CDLL("libaravis-0.8.so.0")
@@ -32,6 +33,14 @@ ARAVIS.arv_fake_camera_new.restype = ctypes.c_void_p
 raw = ctypes.create_string_buffer(0x20000)
 ARAVIS.arv_fake_camera_read_memory(ctypes.c_void_p(ARAVIS.arv_fake_camera_new(b"1")), 0, len(raw), raw)
 memory, triggered = bytearray(raw), threading.Event()
+CHUNKS = {"ChunkCounterValue": 1, "ChunkLineStatusAll": 2}
+if QUIRKS.chunks:
+    url, xml_at = memory[0x200:0x400].partition(b"\0")[0].rpartition(b";")[0], 0x10000
+    nodes = "".join(f'<IntReg Name="{name}"><Address>0</Address><Length>4</Length><AccessMode>RO</AccessMode>'
+                    f'<pPort>Port{chunk}</pPort><Cachable>NoCache</Cachable><Endianess>BigEndian</Endianess></IntReg>'
+                    f'<Port Name="Port{chunk}"><ChunkID>{chunk}</ChunkID></Port>' for name, chunk in CHUNKS.items())
+    xml = memory[xml_at:].partition(b"</RegisterDescription>")[0] + nodes.encode() + b"</RegisterDescription>"
+    memory[xml_at:xml_at + len(xml)], memory[0x200:0x400] = xml, (url + b";%x" % len(xml)).ljust(0x200, b"\0")
 started, triggers, losses = threading.Event(), [], set()
 signal.signal(signal.SIGUSR1, lambda *_: losses.add("answer"))
 signal.signal(signal.SIGUSR2, lambda *_: losses.add("leader"))
@@ -73,9 +82,12 @@ def stream():
             continue
         time.sleep(register(EXPOSURE_US) / 1e6 + QUIRKS.readout_ms / 1000)
         picture = struct.pack("<q", exposed_us).ljust(register(WIDTH) * register(HEIGHT), b"\0")
+        if QUIRKS.chunks:
+            picture = picture[:-24] + struct.pack(">6I", 7000 + block, 1, 4, block % 3, 2, 4)
         room = (register(PACKET_SIZE) & 0xffff) - 36
         stamp = (exposed_us + 10**9) * QUIRKS.ticks // 10**6 if QUIRKS.clock else 0
-        parts = [(1, struct.pack(">HHQIII12x", 0, 1, stamp, 0x01080001, register(WIDTH), register(HEIGHT))),
+        parts = [(1, struct.pack(">HHQIII12x", 0, 0x4001 if QUIRKS.chunks else 1, stamp, 0x01080001, register(WIDTH),
+                                 register(HEIGHT))),
                  *((3, picture[at:at + room]) for at in range(0, len(picture), room)),
                  (2, struct.pack(">HHI", 0, 1, register(HEIGHT)))]
         due, to = time.monotonic(), (socket.inet_ntoa(memory[DESTINATION:][:4]), register(PORT) & 0xffff)
