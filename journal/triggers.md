@@ -49,11 +49,11 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 ## What stands in the way
 
 1. **A frame waits for its instance's release, even on an idle plant.** That is P/2 on average. To go sooner, a sink would have to be told of an instance before its release, and the rules for restarts and changing hosts rest on its never being so.
-2. **Own slots hold 12 cameras of the 13 that fit** if all fire at once, and a small share of those that independent triggers would allow. That needs pools.
-3. **A queue dies with its agent,** and a new host of a sink cannot know what the dead one had told. Those parts have no word and no count.
-4. **A burst that spans a change of hosts** needs its last pictures at the new host, whose source may not have the camera yet. `push` refuses them at the former one. A drain's instant leaves time for the burst that was taken before the news, and a new spec's does not.
-5. **`delivery` counts instances,** and not parts.
-6. **A move to a later phase** makes one wait longer than the proof allows. The planner keeps the phase where it has room, and otherwise a part may be lost, with a word.
+2. **Own slots hold 12 cameras of the 13 that fit** if all fire at once, and a small share of those that independent triggers would allow. That needs [pools](pools.md).
+3. **A burst that spans a change of hosts** needs its last pictures at the new host, whose source may not have the camera yet. `push` refuses them at the former one. A drain's instant leaves time for the burst that was taken before the news, and a new spec's does not.
+4. **A move to a later phase** makes one wait longer than the proof allows. The planner keeps the phase where it has room, and otherwise a part may be lost, with a word.
+
+What failures do to the count of parts has [its own entry](one-word-for-each-part.md).
 
 ## The rules in 0.7.0
 
