@@ -94,6 +94,20 @@ TEST_F(EarlyStarts, AGrantOnTrialKeepsItsBookedTimes) {
   EXPECT_THAT(starts_of("c"), Each(testing::Ge(40 * kSlot)));
 }
 
+// N2762: where every frame came a little late, the sink stayed untested, and so no frame was ever let through.
+TEST_F(EarlyStarts, AChainsOnlyGrantNeedNotWaitUntilItsSinkHasHadAResult) {
+  const protocol::Install install = job("c", 0, {40, 8, 1}, 70);
+  rig.send(install);
+  rig.run(150 * kMs);
+  rig.send(protocol::Update{.grant = install.holding.id,
+                            .phase = Phase::active,
+                            .start_us = rig.plant_time(),
+                            .checklist = {.untested = bit_of({Check::sink})}});
+  rig.run(50 * kMs);
+  run_afresh(10 * kPeriod);
+  EXPECT_THAT(starts_of("c"), Each(testing::Le(3 * kStep)));
+}
+
 TEST_F(EarlyStarts, AFrameLeavesTheLaneToOneThatHasYetToCome) {
   run_us = {{"c", 2'000}, {"tight", 500}};
   admit(job("c", 0, {50, 16, 1}, 70));

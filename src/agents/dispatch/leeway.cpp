@@ -16,8 +16,8 @@ constexpr Micros kPartsOfWhichOneIsForNews = 4;
 // A grant on trial has to show that its booked times work. Copies of one frame share slots, turns and pacers, and a
 // sink weighs one against another, all of which rests on their booked times.
 bool runs_by_itself(const protocol::HoldingView& holding) {
-  return holding.phase == Phase::active && !holding.is_candidate && holding.checklist.untested == 0 &&
-         !holding.spec->standby && holding.spec->protection == Protection::none;
+  return holding.phase == Phase::active && !holding.is_candidate && !holding.spec->standby &&
+         holding.spec->protection == Protection::none;
 }
 
 bool shares_its_pacer(const Flow& flow, std::uint32_t hop) {
