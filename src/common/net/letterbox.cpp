@@ -17,8 +17,6 @@ namespace {
 using boost::asio::ip::udp;
 
 constexpr int kBatch = 64;
-// Postcards go ahead of the loop's streams, up to so many in a row. A controller that is late for those thus draws its
-// agents back to the cheaper way.
 constexpr int kMostBatchesInARow = 8;
 // A wake-up costs more than a postcard. But a wait makes the askers' clocks less sure, so only a crowd has to gather.
 constexpr Micros kBusyGap = 100;
@@ -93,12 +91,16 @@ void Letterbox::wait() {
   port_->watch.async_wait(boost::asio::posix::stream_descriptor::wait_read, then);
 }
 
+void Letterbox::look_if_overdue() {
+  if (number_ != 0 && monotonic_now() - looked_at_ >= kMillisecond) look();
+}
+
 void Letterbox::look() {
   for (int batch = 0, count = kBatch; batch < kMostBatchesInARow && count == kBatch; ++batch) {
     count = answer_batch();
     counted_ += count;
   }
-  const Micros now = monotonic_now();
+  const Micros now = looked_at_ = monotonic_now();
   if (now - counting_since_ < kCountFor) return;
   is_busy_ = std::exchange(counted_, 0) * kBusyGap >= now - std::exchange(counting_since_, now);
 }

@@ -38,6 +38,10 @@ class Letterbox {
   }
   void remove(const PostcardSeal& seal) { holders_.erase(seal.label()); }
 
+  // Call it between the loop's turns. In the loop's own order, postcards wait behind every stream that has data. A
+  // controller that is late for those must answer postcards first, or its agents would never return to them.
+  void look_if_overdue();
+
  private:
   struct Port;
   struct Holder {
@@ -57,6 +61,7 @@ class Letterbox {
   std::uint8_t number_ = 0;
   absl::flat_hash_map<std::uint64_t, Holder> holders_;  // by label
   std::string room_;
+  Micros looked_at_ = 0;
   Micros counting_since_ = 0;
   std::int64_t counted_ = 0;
   bool is_busy_ = false;

@@ -93,6 +93,7 @@ class Sessions::Shard {
   }
 
   Micros round() {
+    letterbox.look_if_overdue();
     send(outlet_.take_output(host_time(monotonic_now())));
     if (!cuts_.agents()) {
       for (const SessionId session : std::exchange(broken_, {})) end(session);
