@@ -299,6 +299,7 @@ class Attachments::State {
   void read_board(Board& board, bool has_rung, HostTime now) {
     answering_.clear();
     const bool is_sound = board.take(answering_, has_rung);
+    for (const int socket : answering_) connections_.at(socket).process->prefetch_answer();
     for (const int socket : answering_)
       is_sound ? read_ring(connections_.at(socket), now)
                : refuse(socket, "it has rung for answers that it does not owe", now);

@@ -52,6 +52,20 @@ void Process::fetch_pages(std::size_t output_bytes) {
   if (has_mapped_) outputs_->fetch_pages(std::min(output_bytes + kPostBytes, room_to_keep()));
 }
 
+void Process::prefetch_for_loan() const {
+  prefetch(this);
+  prefetch_shared(inputs_.get());
+  prefetch_shared(outputs_.get());
+  prefetch(copies_.get());
+  prefetch(last_origins_.data(), last_origins_.size());
+  if (loans_.size() < loans_.capacity()) prefetch<Access::write>(loans_.data() + loans_.size());
+  if (ring_) ring_->prefetch_record();
+}
+
+void Process::prefetch_answer() const {
+  if (ring_ && !loans_.empty()) ring_->prefetch_answer(loans_.front().slot);
+}
+
 // Returns where the process finds them.
 std::optional<std::size_t> Process::share(const Buffer& bytes, Loan& loan) {
   if (bytes.size() == 0) return 0;

@@ -62,6 +62,9 @@ class Process {
   // Frames that wait stay within so much of either memory. The rest is for those that the process works on.
   [[nodiscard]] std::size_t room_to_keep() const { return reach_ / 2; }
 
+  // What the next loan needs, or the next answer. The misses then overlap.
+  void prefetch_for_loan() const;
+  void prefetch_answer() const;
   // Puts a result where the process can see it, to be lent next. Nothing if there is no room.
   std::optional<Loan> prepare(const hm_agent_record& record, const Result& result);
   // Adds that text to a result. Without room for it, the result goes without.

@@ -37,7 +37,9 @@ void set_lease(const Process& process, const Process::Loan& loan, HostTime lease
 }  // namespace
 
 void Reader::deliver(Result result, HostTime now) {
+  prefetch(this);
   const Process& process = processes_.begin()->second;
+  process.prefetch_for_loan();
   if (!process.has_mapped()) return events_.taken.push_back({result.tag, Cause::absent});
   skipped_ += result.skipped;
   // Such words must not take the place of parts, or count as skipped ones.

@@ -21,6 +21,16 @@ Buffer Ring::result_output(std::uint8_t slot) const {
   return post_.part(place - post_.data(), sizeof(hm_result_output));
 }
 
+void Ring::prefetch_record() const {
+  prefetch<Access::write>(&shared().sent);
+  prefetch<Access::write>(&shared().order);
+  const hm_slot& slot = shared().slots[next_slot() % HM_MOST_FRAMES];
+  prefetch<Access::write>(&slot.result_output);
+  prefetch<Access::write>(&slot.sent.record.kind, offsetof(hm_agent_record, text) / sizeof slot.sent.record.kind + 1);
+  prefetch<Access::write>(reinterpret_cast<const char*>(&slot.sent.record.origins_offset),
+                          sizeof(hm_agent_record) - offsetof(hm_agent_record, origins_offset));
+}
+
 void Ring::send(std::uint8_t slot, const hm_agent_record& record) {
   // Most of the text is zeros. Left alone, they stay in the process's cache.
   constexpr std::size_t kRest = offsetof(hm_agent_record, origins_offset);

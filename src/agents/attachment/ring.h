@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "attachment/bells.h"
+#include "base/prefetch.h"
 
 namespace hollowmere::attachment {
 
@@ -32,6 +33,10 @@ class Ring {
   void free_slot(std::uint8_t slot) { in_use_ &= ~(std::uint64_t{1} << slot); }
   // Its hm_result_output.
   [[nodiscard]] Buffer result_output(std::uint8_t slot) const;
+
+  // For the slot that is used next, or for one whose answer is read next.
+  void prefetch_record() const;
+  void prefetch_answer(std::uint8_t slot) const { prefetch(&shared().slots[slot].answer); }
 
   // The process sees it once the last of its batch has been sent.
   void send(std::uint8_t slot, const hm_agent_record& record);

@@ -38,6 +38,8 @@ void Workers::enqueue(Batch batch, Test is_over) {
 }
 
 void Workers::call(Turn turn, HostTime now) {
+  prefetch(this);
+  if (turn.stage == 0 && !empty()) processes_.begin()->second.prefetch_for_loan();
   if (ready() == 0) return end(turn.tag, hangs() ? Cause::overran : Cause::absent);
   if (gathering_.emplace_back(std::move(turn)).frames_after > 0) return;
   const bool is_next = waiting_.empty() && gathering_.size() == 1 && gathering_.front().finish_by > now;

@@ -29,6 +29,7 @@ Agenda::Entry Agenda::take_earliest() {
   std::ranges::pop_heap(heap_, kIsLater);
   Entry entry = std::move(heap_.back());
   heap_.pop_back();
+  if (!heap_.empty()) prefetch(heap_.front().task.get());
   return entry;
 }
 

@@ -11,6 +11,8 @@ using protocol::Frame;
 // Bounds the work of one look at a node with many programs.
 constexpr std::size_t kMostKindsTried = 8;
 constexpr std::size_t kMostJobsTried = 128;
+// Of a frame that is soon copied for its stage. The processor fetches the rest by itself.
+constexpr std::size_t kMostPrefetched = 1'024;
 // Every timer fires a little late, also where the plant declares no jitter. That alone must cost no claim.
 constexpr Micros kTimersLateness = micros(timers::kTickSlack) / 2;
 
@@ -40,6 +42,7 @@ std::vector<Depart> LaneStarts::Queue::take(Micros from_us, Micros to_us, absl::
 void LaneStarts::add(const Flow& flow, Depart task, Standing standing) {
   const std::uint32_t hop = task.held.frame.hop;
   const Stage& stage = stage_of_hop(flow, hop);
+  prefetch(task.message.payload.data(), std::min(task.message.payload.size(), kMostPrefetched));
   Job job{std::move(task), stage.program, batch_slots_on(stage, flow.legs[hop].node->spec, table_.slot_us())};
   if (const std::optional<Micros> excess_us = calls_.conduct().excess_of(job_on(flow, hop))) {
     job.lengths.resize(1);

@@ -51,6 +51,7 @@ void Sources::schedule_turn(Flow& flow) {
 
 void Sources::run(CallSource task) {
   Flow* flow = table_.flows.find(task.grant);
+  if (flow != nullptr) prefetch_flow(*flow);
   if (flow == nullptr || flow->next_release_us != task.release_us) return;
   if (const Micros turn_us = first_turn(table_.flows, *flow); turn_us > table_.now.plant)
     return agenda_.add(turn_us, task);

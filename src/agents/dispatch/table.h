@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "dataplane/budget.h"
 #include "dataplane/flows.h"
 #include "frames/message.h"
@@ -31,6 +32,21 @@ struct Table {
   dataplane::Fabric fabric;
   dataplane::Flows flows{fabric, nullptr};
 };
+
+// Among a hundred chains, all that a frame needs has left the caches since the last one.
+inline void prefetch_flow(const Flow& flow) {
+  prefetch(&flow);
+  prefetch_shared(flow.holding.spec.get());
+  prefetch(&flow.grant());
+  prefetch(flow.places.data(), flow.places.size());
+  prefetch<Access::write>(flow.legs.data(), flow.legs.size());
+  prefetch(flow.runs.data());
+  prefetch(flow.path.data());
+  prefetch(flow.ids.data(), flow.ids.size());
+  prefetch(flow.siblings.get());
+  prefetch(flow.grant().hops.data(), flow.grant().hops.size());
+  prefetch(flow.holding.spec->stages.data());
+}
 
 inline const Stage& stage_of_hop(const Flow& flow, std::size_t hop) {
   return flow.holding.spec->stages[stage_of(flow.places[hop + 1].message)];

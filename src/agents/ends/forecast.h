@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "frames/instance.h"
 #include "protocol/management.h"
 
@@ -76,6 +77,9 @@ class Forecast {
   // Forgets the specs that were over before then. Returns when the next one is.
   Micros forget(Micros before_us);
   [[nodiscard]] bool empty() const { return terms_.empty(); }
+  void prefetch_terms() const {
+    for (const auto& [generation, term] : terms_) prefetch(&term);
+  }
 
  private:
   struct Held {

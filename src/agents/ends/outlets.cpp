@@ -287,6 +287,10 @@ void Outlets::arrive(const Flow& flow, Message message, const Moment& now) {
   if (message.is_alive() && flow.holding.spec->trigger)
     drop_if_part_is_late(*flow.holding.spec, message, deadline_us, now);
   const auto found = outlets_.find(std::pair<std::string_view, NodeIndex>(flow.holding.spec->id, flow.path[place]));
+  if (found != outlets_.end()) {
+    prefetch<Access::write>(&found->second);
+    found->second.forecast.prefetch_terms();
+  }
   if (found != outlets_.end() && !claim(found->second, flow, frame, message.is_alive())) return;
   // A source that has not heard of a retire goes on sending, but must not go on driving its sink.
   if (message.is_alive() && (found == outlets_.end() ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "frames/manifest.h"
 #include "frames/slot_times.h"
 #include "model/state_copy.h"
@@ -719,7 +720,9 @@ void Calls::note_run_time(const Call& call, Duration run_time) {
 void Calls::sweep(Micros now_plant) {
   while (!expiries_.empty() && expiries_.begin()->first < now_plant) {
     const std::uint64_t tag = expiries_.begin()->second;
-    const auto tags = by_place_.find(calls_.extract(tag).mapped().key.place());
+    const auto call = calls_.extract(tag);
+    prefetch(&call.mapped());
+    const auto tags = by_place_.find(call.mapped().key.place());
     tags->second.erase(std::ranges::find(tags->second, tag));
     if (tags->second.empty()) by_place_.erase(tags);
     expiries_.erase(expiries_.begin());
