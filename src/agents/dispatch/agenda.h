@@ -2,6 +2,7 @@
 
 // All that a carrier is to do at a set time.
 
+#include <absl/functional/function_ref.h>
 #include <algorithm>
 #include <deque>
 #include <map>
@@ -112,6 +113,11 @@ class Agenda {
   [[nodiscard]] bool has_due() const { return next_us() <= now_.plant; }
   // One must be due.
   std::unique_ptr<Task> take_next();
+
+  // Drops the earliest tasks for as long as they pass the test.
+  void drop_while(absl::FunctionRef<bool(const Task&)> is_void) {
+    while (!heap_.empty() && is_void(*heap_.front().task)) take_earliest();
+  }
 
   // Call it when none is due.
   void note_idle() { busy_since_ = kNever; }

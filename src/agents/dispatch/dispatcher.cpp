@@ -364,6 +364,14 @@ void Dispatcher::forget(GrantId grant) {
 }
 
 void Dispatcher::sweep() {
+  // Most frames go early, and the thread should not wake for their tickets.
+  agenda_.drop_while([this](const Task& task) {
+    const auto* ticket = std::get_if<Depart>(&task);
+    if (ticket == nullptr || ticket->start != Depart::ticket) return false;
+    const Frame& frame = ticket->held.frame;
+    const Flow* flow = table_.flow_at_hop(frame);
+    return flow != nullptr && !flow->legs[frame.hop].is_link && !lanes_.has(flow->path[frame.hop + 1], *ticket);
+  });
   forwarder_.sweep(now_);
   leeway_.sweep();
   room_.sweep();

@@ -119,6 +119,13 @@ std::optional<Depart> LaneStarts::redeem(const Flow* flow, const Depart& ticket)
   return std::nullopt;
 }
 
+bool LaneStarts::has(NodeIndex node, const Depart& ticket) const {
+  const auto queue = queues_.find(node);
+  if (queue == queues_.end()) return false;
+  const auto [first, end] = queue->second.jobs.equal_range(ticket.start_us());
+  return std::any_of(first, end, [&](const auto& one) { return one.second.task.is_of(ticket.held.frame); });
+}
+
 // A frame that is due keeps its claim while its booking leaves it time to spare.
 Micros LaneStarts::stands_until(const Job& job) const {
   const Depart& task = job.task;

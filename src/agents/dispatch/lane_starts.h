@@ -34,6 +34,8 @@ class LaneStarts {
   std::optional<Depart> add_late(const Flow& flow, Depart task);
   // What a ticket stands for, unless that has gone early or has to wait longer. The flow may be null.
   std::optional<Depart> redeem(const Flow* flow, const Depart& ticket);
+  // Whether its frame still waits here.
+  [[nodiscard]] bool has(NodeIndex node, const Depart& ticket) const;
 
   // A lane or a process may have become free, or a join may have got an input.
   void look_again();
