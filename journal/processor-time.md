@@ -69,11 +69,4 @@ So only the first meets the aim. In the next two the agent starves the programs,
 - Programs are timed as a group. A process for each device costs more wake-ups, and we have no run of that.
 - One neighbour's frames have one wire thread at a time, which is not booked. Neither are the keep-alives of simulated chains.
 
-## The rules in 0.7.0
-
-### Shedding
-
-**Overload.** The carrier measures how late it is with parcels and timers, and how much of that has built up while it was at work rather than in a stall. Lateness that it does not make up for counts too.
-After three losses that its own work has caused, it **sheds** an eighth of its load, in whole chains and lowest priority first (`dispatch/shedder.h`). Their sources here get no turns, and it asks their senders to
-pass on only the news, with the cause `host_lag`. For a second after a loss, and while a chain is tried again, a missed booking counts as a loss too. A shed chain is tried again after 2 s, and four times later after each failure, up to 128 s.
-The kernel tells of the packets that it has dropped for want of a reader, and those count against no link. A frame that came in time, but that a wire thread has read too late, counts as a loss too.
+[Small frames](small-frames.md) has what followed, and the rules for overload in 0.7.0.

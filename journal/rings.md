@@ -90,7 +90,7 @@ So trimming cannot reach 5 µs. It takes several carriers that divide the chains
 ## The rules in 0.7.0
 
 Turns, results and answers pass through a **ring** in each process's own memory, and its socket carries only a **bell** for a side that sleeps. The programs of one thread share a **board**, which says whose rings have news.
-The agent takes no index or offset from either, and drops a thread that rings more than it owes. A busy agent collects the news for a group's sources and sinks for up to 0.5 ms.
+The agent takes no index or offset from either, and drops a thread that rings more than it owes. A busy agent collects the news for a group's sources and sinks for up to 0.5 ms, and [watches the boards](small-frames.md) for answers.
 Programs of release 0.6.0 and earlier, and Python on other processors than x86-64, get each record on the socket.
 
 Up to 64 results wait in a sink's ring, and each counts as on time if it has left that by its deadline. If the agent looks over 1 ms late, the sink's own answer decides. The frames that have come for one batch
