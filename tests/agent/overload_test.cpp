@@ -204,7 +204,7 @@ TEST(Shedding, OverrunsShedTheLowestPriorityOnlyWhileTheAgentsCoresAreFull) {
     return Carriers::Answer{.after_us = is_starved ? 3 * kPeriod : 0};
   };
   const auto run_with = [&](carrier::Crowding crowding, Micros duration) {
-    works.carriers.core_at(kEdge1).obey(crowding, works.rig.now());
+    works.carriers.core_at(kEdge1).obey(carrier::CoreUse{crowding}, works.rig.now());
     works.rig.run(duration);
   };
   run_with(carrier::Crowding::tight, kSecond);
@@ -220,6 +220,26 @@ TEST(Shedding, OverrunsShedTheLowestPriorityOnlyWhileTheAgentsCoresAreFull) {
   for (int left = 100; left > 0 && sheddings.size() < 2; --left) run_with(carrier::Crowding::none, kPeriod);
   run_with(carrier::Crowding::full, kPeriod);
   EXPECT_THAT(sheddings, ElementsAre(testing::_, testing::FieldsAre("low", false), testing::FieldsAre("low", true)));
+}
+
+TEST(Shedding, LateTimersShedNobodyWhileTheThreadHasTimeToSpare) {
+  for (const bool has_time : {true, false}) {
+    carrier::Report report;
+    carrier::Shedder shedder(report);
+    shedder.set_core_use({.carrier_has_time = has_time}, 0);
+    for (const char* chain : {"a", "b"}) {
+      dataplane::Flow flow;
+      flow.holding = attached({.chain = chain}).install(0).holding;
+      flow.period_us = kPeriod;
+      flow.places.emplace_back().message = sent_by(kCam);
+      shedder.sheds(flow, 0, 0);
+    }
+    for (Micros now = 0; now < 60 * kMillisecond; now += 100) {
+      shedder.note_lateness(carrier::Shedder::timers, now / 2, now);
+      shedder.note_loss(carrier::Shedder::timers, now);
+    }
+    EXPECT_EQ(report.sheddings.empty(), has_time);
+  }
 }
 
 TEST(Shedding, MissedBookingsShedNobodyUntilAFrameIsLost) {

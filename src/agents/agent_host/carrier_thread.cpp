@@ -349,8 +349,8 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
     if (!mailbox_) return std::nullopt;
     const Micros now = monotonic_now();
     mailbox_->loop.note_round(now);
-    const carrier::Crowding crowding = mailbox_->cores.look(now);
-    if (std::exchange(crowding_, crowding) != crowding) give({crowding});
+    const carrier::CoreUse use = mailbox_->cores.look(now, thread_.native_handle());
+    if (std::exchange(core_use_, use) != use) give({use});
     const std::lock_guard lock(mailbox_->mutex);
     if (mailbox_->failure) std::rethrow_exception(mailbox_->failure);
     return std::exchange(mailbox_->report, std::nullopt);
@@ -414,7 +414,7 @@ class CarrierThread::State : public std::enable_shared_from_this<State> {
   carrier::Service service_;
   std::optional<protocol::Slice> slice_;
   std::vector<carrier::Order> faults_;
-  carrier::Crowding crowding_ = carrier::Crowding::none;  // that the carrier knows of
+  carrier::CoreUse core_use_;  // that the carrier knows of
   std::optional<Mailbox> mailbox_;
   std::thread thread_;
 };

@@ -21,6 +21,8 @@ constexpr double kIdleWhenTight = 0.15;
 // With so much a program takes three times its declared time, even if the cores are idle between its turns.
 constexpr double kOwnWhenFull = 0.72;
 constexpr double kOwnWhenTight = 0.66;
+// An overloaded carrier still rests for the control side.
+constexpr double kFullThread = 0.8;
 
 // Of those cores, since the machine's start.
 std::optional<Micros> idle_time(const cpu_set_t& cores) {
@@ -48,9 +50,9 @@ carrier::Crowding crowding_of(double own, double idle) {
 
 }  // namespace
 
-carrier::Crowding CoreWatch::look(Micros now) {
+carrier::CoreUse CoreWatch::look(Micros now, pthread_t carrier_thread) {
   cpu_set_t cores;
-  if (now < looked_ + kLookEvery || sched_getaffinity(0, sizeof cores, &cores) != 0) return crowding_;
+  if (now < looked_ + kLookEvery || sched_getaffinity(0, sizeof cores, &cores) != 0) return use_;
   const double all_us = static_cast<double>(now - std::exchange(looked_, now)) * CPU_COUNT(&cores);
   const auto share_since = [all_us](Micros& before_us, Micros now_us) {
     return static_cast<double>(now_us - std::exchange(before_us, now_us)) / all_us;
@@ -58,9 +60,11 @@ carrier::Crowding CoreWatch::look(Micros now) {
   const double spun = share_since(spun_us_, spinner_.processor_time());
   const double own = share_since(own_us_, processor_time(CLOCK_PROCESS_CPUTIME_ID)) - spun;
   const std::optional<Micros> idle_us = own >= kLeastOwnShare ? idle_time(cores) : std::nullopt;
-  crowding_ = crowding_of(own, idle_us && idle_us_ ? share_since(*idle_us_, *idle_us) + spun : 1);
+  use_.crowding = crowding_of(own, idle_us && idle_us_ ? share_since(*idle_us_, *idle_us) + spun : 1);
   idle_us_ = idle_us;
-  return crowding_;
+  if (clockid_t clock = 0; pthread_getcpuclockid(carrier_thread, &clock) == 0)
+    use_.carrier_has_time = share_since(carrier_us_, processor_time(clock)) * CPU_COUNT(&cores) < kFullThread;
+  return use_;
 }
 
 }  // namespace hollowmere::agent_host

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <optional>
 
 #include "agent_host/keep_awake.h"
@@ -14,16 +16,17 @@ class CoreWatch {
  public:
   explicit CoreWatch(const KeepAwake& spinner) : spinner_(spinner) {}
 
-  // Of the last fifth of a second. It may read a file, so it is not for the carrier's thread.
-  carrier::Crowding look(Micros now);
+  // It may read a file, so it is not for the carrier's thread.
+  carrier::CoreUse look(Micros now, pthread_t carrier_thread);
 
  private:
   const KeepAwake& spinner_;
   Micros looked_ = -kNever;
   Micros own_us_ = 0;
   Micros spun_us_ = 0;
+  Micros carrier_us_ = 0;
   std::optional<Micros> idle_us_;  // only while the agent is busy
-  carrier::Crowding crowding_ = carrier::Crowding::none;
+  carrier::CoreUse use_;
 };
 
 }  // namespace hollowmere::agent_host

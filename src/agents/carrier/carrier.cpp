@@ -67,7 +67,7 @@ class Carrier::Parts {
   }
   void take(const protocol::Testimony& testimony);
   void take(const Service& service);
-  void take(Crowding crowding) { shedder_.set_crowding(crowding, now_.local); }
+  void take(const CoreUse& use) { shedder_.set_core_use(use, now_.local); }
   void take(const protocol::Remove& remove);
   void take(const protocol::SetStints& news);
   void take(const InferStints& order);

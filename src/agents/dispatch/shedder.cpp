@@ -82,26 +82,30 @@ void Shedder::note_lateness(const Reading& reading) {
   inlets_[reading.inlet].note(std::max<Micros>(reading.read - reading.came, 0), reading.read, reading.busy_since);
 }
 
+// A thread that has time works off a burst of timers by itself, and the Agenda keeps the higher priorities out of it.
+bool Shedder::is_overloaded(Line line) const {
+  return lines_[line].is_overload() && (line != timers || !cores_.carrier_has_time);
+}
+
 void Shedder::note_lapse(Line line, Micros now, std::int32_t priority) {
-  if (now < wary_until_ && lines_[line].late_us > kLongestRound && lines_[line].is_overload())
-    count_loss(now, priority);
+  if (now < wary_until_ && lines_[line].late_us > kLongestRound && is_overloaded(line)) count_loss(now, priority);
 }
 
 void Shedder::note_loss(Line line, Micros now, std::int32_t priority) {
   // Paced streams are due together, so the last of them is always a little late. What they lose then, a stall has cost.
   if (line == timers && lines_[line].late_us <= kLongestRound) return;
-  if (!lines_[line].is_overload()) return;
+  if (!is_overloaded(line)) return;
   wary_until_ = now + kRelatedLosses;
   count_loss(now, priority);
 }
 
-void Shedder::set_crowding(Crowding crowding, Micros now) {
-  crowding_ = crowding;
-  if (crowding == Crowding::full) end_trial(now, INT32_MAX);
+void Shedder::set_core_use(const CoreUse& use, Micros now) {
+  cores_ = use;
+  if (use.crowding == Crowding::full) end_trial(now, INT32_MAX);
 }
 
 void Shedder::note_overrun(Micros now, std::int32_t priority) {
-  if (crowding_ == Crowding::full) count_loss(now, priority);
+  if (cores_.crowding == Crowding::full) count_loss(now, priority);
 }
 
 void Shedder::note_loss(const Reading& reading) {
@@ -155,7 +159,7 @@ void Shedder::shed_some(Micros now, std::int32_t up_to_priority) {
 
 // Each trial that goes well doubles the next, up to an eighth of all chains' load.
 void Shedder::try_some_more(Micros now) {
-  if (!sheds_any() || crowding_ != Crowding::none) return;
+  if (!sheds_any() || cores_.crowding != Crowding::none) return;
   std::size_t tried = 0;
   for (std::int64_t left = (load_of(ranked(false)) + load_of(ranked(true))) / kStepsToShedAll;
        tried < to_try_ && left >= 0; ++tried) {

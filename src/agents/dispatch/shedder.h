@@ -36,7 +36,7 @@ class Shedder {
   // It has cost a frame its booking, but the frame may still be in time. That is no reason to begin shedding. But once
   // frames have been lost, or while a shed chain is tried again, it is acted on before it costs any more.
   void note_lapse(Line line, Micros now, std::int32_t priority = INT32_MAX);
-  void set_crowding(Crowding crowding, Micros now);
+  void set_core_use(const CoreUse& use, Micros now);
   // A program has been too slow for a frame. That is a loss too while the agent leaves it no core.
   void note_overrun(Micros now, std::int32_t priority);
   // The first two again, for the queues that other threads serve.
@@ -70,6 +70,7 @@ class Shedder {
     Micros pause_us = 0;       // for which it was last shed
   };
 
+  [[nodiscard]] bool is_overloaded(Line line) const;
   void count_loss(Micros now, std::int32_t priority);
   // Sheds those that have just been taken back, up to that priority. Returns whether there were any.
   bool end_trial(Micros now, std::int32_t up_to_priority);
@@ -90,7 +91,7 @@ class Shedder {
   Micros settled_ = -kNever;  // when the last shedding has taken effect
   Micros reviewed_ = -kNever;
   Micros wary_until_ = -kNever;
-  Crowding crowding_ = Crowding::none;
+  CoreUse cores_;
   std::size_t shed_count_ = 0;
   std::size_t to_try_ = 1;     // chains in the next trial
   std::int64_t too_much_ = 0;  // the load that it had when it last shed some

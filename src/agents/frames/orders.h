@@ -92,10 +92,17 @@ enum class Crowding : std::uint8_t {
   full,   // programs have to wait for a core
 };
 
+// Of the last fifth of a second.
+struct CoreUse {
+  Crowding crowding = Crowding::none;
+  bool carrier_has_time = false;  // its thread has slept for a good part of it
+  bool operator==(const CoreUse&) const = default;
+};
+
 using Order = std::variant<SetClock, protocol::Slice, dataplane::Fault, protocol::Install, Start, Stop, Pause,
                            SwitchOver, protocol::HostWord, ClaimReserve, protocol::Remove, protocol::BeginDuty,
                            protocol::EndDuty, SendTest, MayMark, protocol::AskVacate, protocol::SetStints, InferStints,
-                           Informed, protocol::Testimony, Service, Crowding>;
+                           Informed, protocol::Testimony, Service, CoreUse>;
 
 // One copy of an instance has reached its sink, or the news of its end has.
 struct Outcome {
