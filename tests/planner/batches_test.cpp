@@ -7,6 +7,7 @@
 #include "model/load.h"
 #include "model/seats.h"
 #include "planner/desk.h"
+#include "support/known.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -363,6 +364,45 @@ TEST(Batches, RandomPlantsAreNeverOverbookedAndAPlanDependsOnlyOnWhatIsBooked) {
     }
   }
   EXPECT_GT(seats, 200);
+}
+
+// Cameras of 262 kB at 50 Hz share one lane, in batches of up to so many. Returns how many of 44 are admitted.
+int cameras_held(std::int32_t seats, bool is_independent, const std::vector<Jitter::Point>& of_cameras_links,
+                 const std::vector<Jitter::Point>& of_the_rest) {
+  workshop::Sketch sketch(
+      {.cycle_us = 20'000, .slot_us = 50, .hyperperiod_us = 20'000, .jitter_independent = is_independent});
+  const JitterIndex cable = sketch.table(of_cameras_links);
+  const JitterIndex rest = sketch.table(of_the_rest);
+  const NodeIndex hub = sketch.network_switch();
+  const NodeIndex plc = sketch.device();
+  sketch.link(sketch.edge(1, {}, rest), hub, 156'250, rest);
+  sketch.link(plc, hub, 62'500, rest);
+  std::vector<NodeIndex> cameras(44);
+  for (NodeIndex& one : cameras) sketch.link(one = sketch.device(), hub, 62'500, cable);
+  std::vector<std::int32_t> batch_us(seats);
+  for (std::int32_t more = 0; more < seats; ++more) batch_us[more] = 1'442 + 448 * more;
+  Desk desk(sketch.plant());
+  return static_cast<int>(std::ranges::count_if(cameras, [&](NodeIndex one) {
+    const Spec spec{.source = one,
+                    .sink = plc,
+                    .deadline_us = 30'000,
+                    .bytes = 262'144,
+                    .period_us = 20'000,
+                    .stages = {{.out_bytes = 128}}};
+    return desk.put(with_list(spec, batch_us)).index() == 0;
+  }));
+}
+
+TEST(BatchSizes, N2723SlowCablesOfCamerasDoNotCountForTheWayAfterTheJob) {
+  EXPECT_GE(cameras_held(10, false, {{20'000, 0}}, {{100, 0}}), 35);
+}
+
+TEST(BatchSizes, N2724NoneIsOpenedThatOnlyItsFirstChainsCanReach) {
+  const std::vector<Jitter::Point> pauses{{1'000, 8e-3},  {3'000, 6e-3}, {5'000, 3e-3},
+                                          {7'000, 15e-4}, {9'000, 4e-4}, {11'000, 0}};
+  const int with_a_short_list = cameras_held(6, true, pauses, pauses);
+  ASSERT_GE(with_a_short_list, 28);
+  expected_failure("N2724", cameras_held(16, true, pauses, pauses) >= with_a_short_list);
 }
 
 }  // namespace

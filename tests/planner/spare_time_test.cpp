@@ -103,6 +103,23 @@ TEST(Haste, LeavesPortsAloneThatTheLeastRatesWillFill) {
     EXPECT_GT(time_to_send_us(*cell.desk->admit(cell.chain(camera, 1'500'000)).front(), 1'500'000), 15'000);
 }
 
+TEST(Haste, LeavesRoomForFurtherChainsOfTheSameCamera) {
+  OneHostedSwitch cell(1);
+  EXPECT_LT(time_to_send_us(*cell.desk->admit(cell.chain(0, 2'000'000)).front(), 2'000'000), 4'000);
+  for (int more = 0; more < 4; ++more) EXPECT_NO_THROW(cell.desk->admit(cell.chain(0, 2'000'000)));
+}
+
+TEST(Haste, ALaterGrantAtTheSamePaceHasALeadToo) {
+  OneHostedSwitch cell(4);
+  Spec spec = cell.chain(0, 262'144);
+  spec.id = "line";
+  const GrantPtr first = cell.desk->admit(spec).front();
+  spec.stages[0].wcet_us *= 2;
+  const GrantPtr second = cell.desk->admit(spec).front();
+  EXPECT_EQ(time_to_send_us(*second, spec.bytes), time_to_send_us(*first, spec.bytes));
+  EXPECT_GT(second->hops[2].runs.front().first * kFiftyHertz.slot_us - second->release_us, 11'000);
+}
+
 TEST(Stagger, GivesTheSeatsOfABatchPhasesThatLieApart) {
   OneHostedSwitch cell(4);
   std::set<std::int32_t> phases;

@@ -261,6 +261,7 @@ GrantSearch::Fit GrantSearch::fit(const Spec& spec, SearchFilter filter, const P
   for (const Ladder& waiting : waits_.ladders_for(topology_, spec, route_, filter, *ladder, allowed - ladder->span)) {
     std::optional<Grant> grant = segments_.place(waiting, pass.anywhere);
     if (!grant) continue;
+    waits_.were_taken = true;
     if (accept(spec, filter, std::move(*grant), result)) return Fit::done;
     placer_.open(spec, route_, filter);
   }
@@ -367,8 +368,9 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
     return false;
   }
   if (spec.attached && !filter.empty && filter.twin == nullptr) {
-    haste_.raise_rates(spec, grant, segments_.paces(),
-                       [&](const Grant& one) { return !ports().obstacle_to(one, effort_); });
+    if (plant().has_segments())
+      haste_.raise_rates(spec, grant, segments_.paces(), bookings_.levels().queues(),
+                         [&](const Grant& one) { return !ports().obstacle_to(one, effort_); });
     if (!filter.is_branch) stagger(plant(), bookings_.occupancy(), spec, grant);
   }
   GrantPtr proven = std::make_shared<const Grant>(std::move(grant));

@@ -48,6 +48,7 @@ class GrantSearch {
   [[nodiscard]] PortRoom& ports() { return router_.ports(); }
   [[nodiscard]] SegmentFitter& segments() { return segments_; }
   [[nodiscard]] CarryRoom& carry() { return router_.carry(); }
+  [[nodiscard]] DefaultWaits& waits() { return waits_; }
   [[nodiscard]] Marks& marks() { return marks_; }
   [[nodiscard]] Effort& effort() { return effort_; }
   [[nodiscard]] const Effort& effort() const { return effort_; }
@@ -56,7 +57,6 @@ class GrantSearch {
   void allow_effort(const Spec& spec, int searches = 1);
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
-  void set_default_waits(const DefaultWaits& waits) { waits_ = waits; }
   void set_offers_seats(bool offers) { offers_seats_ = offers; }
   // Each grant's ladder takes only this share of the spec's risk. Grants that have a hosted camera's stretch in common
   // need that, since the first may spend most of its risk there.

@@ -9,6 +9,8 @@ namespace {
 
 // Of a port's rate and memory: what its devices may take together by haste.
 constexpr double kShareOfAPort = 0.75;
+// A camera may feed further chains. So only its first is quickened, to this part of its cable.
+constexpr std::int64_t kPartsOfItsCable = 2;
 // A camera that needs over half of its share shows that the ports will be full.
 constexpr std::int64_t kLeastGain = 2;
 // A picture that takes this part of its first job's time is quick enough.
@@ -54,7 +56,7 @@ std::int64_t Haste::share_of(NodeIndex camera) const {
   const Micros lag_us = 2 * send_window_us(plant_, camera);
   std::int64_t rate = INT32_MAX;
   for (const Plant::Port& cable : plant_.ports(camera)) {
-    rate = std::min(rate, share_of(cable.out, 1, lag_us));
+    rate = std::min(rate, std::int64_t{plant_.capacity(cable.out)} / kPartsOfItsCable);
     for (const NodeIndex host : plant_.is_passive(cable.to) ? plant_.nodes()[camera].hosts : std::vector<NodeIndex>()) {
       const std::span<const Plant::Port> cards = plant_.ports(host);
       for (const Plant::Port& card : cards) {
@@ -82,14 +84,14 @@ std::int64_t Haste::rate_for_one_frame(const Segment& segment) const {
   return rate;
 }
 
-void Haste::raise_rates(const Spec& spec, Grant& grant, std::span<const CameraPace> kept,
+void Haste::raise_rates(const Spec& spec, Grant& grant, std::span<const CameraPace> kept, const Queues& booked,
                         absl::FunctionRef<bool(const Grant&)> fits) const {
   for (const Segment& segment : segments_of(grant.hops)) {
     const NodeIndex sender = segment.sender(plant_);
     const bool is_one_frame = segment.hops.front().frame_bytes < full_frame(plant_);
-    if (plant_.is_hosted(sender) ? is_one_frame || std::ranges::count(kept, sender, &CameraPace::camera) > 0
-                                 : !is_one_frame)
-      continue;
+    const bool is_new_camera = plant_.is_hosted(sender) && booked.fill(segment.hops.front().resource).rate == 0 &&
+                               std::ranges::count(kept, sender, &CameraPace::camera) == 0;
+    if (is_one_frame ? plant_.is_hosted(sender) : !is_new_camera) continue;
     const std::int32_t planned = segment.run().amount;
     const std::int64_t rate = is_one_frame ? rate_for_one_frame(segment) : rate_for_picture(spec, segment);
     if (rate <= planned) continue;

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "model/queues.h"
 #include "model/segment.h"
 #include "planner/camera_paces.h"
 
@@ -21,7 +22,7 @@ class Haste {
   explicit Haste(const Plant& plant);
 
   // For an attached chain's grant. Cameras whose paces are kept stay as they are. `fits` judges the ports.
-  void raise_rates(const Spec& spec, Grant& grant, std::span<const CameraPace> kept,
+  void raise_rates(const Spec& spec, Grant& grant, std::span<const CameraPace> kept, const Queues& booked,
                    absl::FunctionRef<bool(const Grant&)> fits) const;
 
  private:

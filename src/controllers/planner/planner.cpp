@@ -89,9 +89,17 @@ class Planner::Impl {
 
   [[nodiscard]] GrantSearch& search() { return search_; }
 
+  // The waits of a first branch or a first grant may leave no time for those that follow.
   Plan plan(const Spec& spec, const PlanOptions& options) {
+    search_.waits() = {*plant_, spec};
+    Plan plan = plan_with_waits(spec, options);
+    if (std::holds_alternative<Grants>(plan) || !search_.waits().were_taken) return plan;
+    search_.waits() = {};
+    return plan_with_waits(spec, options);
+  }
+
+  Plan plan_with_waits(const Spec& spec, const PlanOptions& options) {
     search_.carry().forget_overloads();
-    search_.set_default_waits({*plant_, spec});
     if (!plant_->has_segments()) return plan_with_hosts(spec, options);
     std::vector<GrantPtr> earlier{options.replaces, options.mends};
     std::ranges::copy(search_.bookings().booked_for(chain_key(spec.id)), std::back_inserter(earlier));
@@ -126,6 +134,7 @@ class Planner::Impl {
   }
 
   Plan plan_at_paces(const Spec& spec, const PlanOptions& options, std::vector<CameraPace> paces) {
+    search_.waits().keeps_pace = !paces.empty() && !paces.front().may_rise;
     search_.segments().keep_paces(std::move(paces));
     search_.ports().forget_causes(spec);
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();

@@ -134,9 +134,10 @@ bool Router::search(Route& route) {
   to_sink_ = topology_.distances_to(target_);
   sink_to_edges_ = topology_.exits(target_).bays.empty() && !is_edge(target_) ? Topology::kNoWay : 0;
   for (const Arc& arc : topology_.exits(target_).switches) {
-    sink_to_edges_ = std::min<float>(sink_to_edges_, topology_.distances_to_edges()[arc.to_number]);
+    const float last = is_edge(target_) ? 0 : std::min<float>(topology_.link_distance(), to_sink_[arc.to_number]);
+    sink_to_edges_ = std::min(sink_to_edges_, static_cast<float>(topology_.distances_to_edges()[arc.to_number]) + last);
   }
-  if (!is_edge(target_)) sink_to_edges_ += topology_.link_distance();
+  if (sink_to_edges_ == 0 && !is_edge(target_)) sink_to_edges_ = topology_.edge_link_distance();
 
   labels_.assign(1, {path, 0, node_resource(origin_), origin_});
   seeds_.assign(1, 0);
@@ -486,7 +487,7 @@ void Router::add_seed(const Label& label, float distance) {
 
 float Router::distance_after_host(std::uint32_t before) const {
   if (before == Topology::kNoSwitch || to_sink_[before] == Topology::kNoWay) return sink_to_edges_;
-  return static_cast<float>(to_sink_[before]) + topology_.link_distance();
+  return static_cast<float>(to_sink_[before]) + topology_.edge_link_distance();
 }
 
 // The work that the way to a label has itself put on a resource, in order.

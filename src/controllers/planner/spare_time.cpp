@@ -25,6 +25,11 @@ bool is_undeclared(const Topology& topology, ResourceIndex resource) {
   return !analysis::is_declared(topology.transits()[topology.transit_after(resource)].jitter());
 }
 
+void add_wait(Ladder& ladder, std::size_t rung, Slots wait) {
+  ladder.rungs[rung].lead += wait;
+  ladder.span += wait;
+}
+
 // Each hop begins no sooner than in that grant, if that has the same route and only slots.
 Ladders with_waits_of(const Plant& plant, const Grant& grant, const Route& route, Ladder ladder) {
   if (!std::ranges::equal(grant.hops, route, {}, &Hop::resource, &Leg::resource) ||
@@ -34,8 +39,7 @@ Ladders with_waits_of(const Plant& plant, const Grant& grant, const Route& route
   for (std::size_t index = 0; index < route.size(); ++index) {
     time += ladder.rungs[index].lead;
     const Slots more = std::max<Slots>(grant.hops[index].runs.front().first - time, 0);
-    ladder.rungs[index].lead += more;
-    ladder.span += more;
+    add_wait(ladder, index, more);
     time += more + route[index].service;
   }
   return {std::move(ladder)};
@@ -87,28 +91,31 @@ std::vector<Slots> DefaultWaits::wanted_on(const Topology& topology, NodeIndex s
   return waits;
 }
 
+// The rung before which a route that has no profile gets its lead. A hosted camera whose pace is yet to be chosen gets
+// that from Haste instead, since here it would raise the rates.
+std::optional<std::size_t> DefaultWaits::rung_for_lead(const Route& route, std::span<const Slots> waits) const {
+  if (std::ranges::none_of(route, &Leg::is_paced))
+    return std::ranges::count(waits, 0) == 0 ? std::optional<std::size_t>(0) : std::nullopt;
+  const auto job = static_cast<std::size_t>(std::ranges::find_if_not(route, &Leg::is_paced) - route.begin());
+  const bool follows_stretch = job > 1 && std::ranges::count(waits.first(job), 0) == std::ssize(waits.first(job));
+  return keeps_pace && follows_stretch && waits[job] > 0 ? std::optional(job) : std::nullopt;
+}
+
 Ladders DefaultWaits::ladders_for(const Topology& topology, const Spec& spec, const Route& route, SearchFilter filter,
                                   const Ladder& ladder, Slots slack) const {
   if (filter.waits_like != nullptr) return with_waits_of(topology.plant(), *filter.waits_like, route, ladder);
-  if (!spec.attached || wait_ == 0 || filter.empty) return {};
+  if (!spec.attached || wait_ == 0 || filter.empty || slack <= 0) return {};
   const std::vector<Slots> waits = wanted_on(topology, spec.source, route);
   const Slots wanted = std::reduce(waits.begin(), waits.end());
-  Ladders ladders;
-  const auto add = [&](Slots time, Slots lead) {
-    Ladder& waiting = ladders.emplace_back(ladder);
-    for (std::size_t rung = 0; rung < waits.size(); ++rung) {
-      const Slots more = waits[rung] * time / wanted + (rung == 0 ? lead : 0);
-      waiting.rungs[rung].lead += more;
-      waiting.span += more;
-    }
-  };
-  if (wanted == 0 || slack <= 0) return {};
-  // A hosted camera gets its lead from its pace (haste.h).
-  if (lead_ > 0 && wanted + lead_ <= slack && std::ranges::count(waits, 0) == 0 &&
-      std::ranges::none_of(route, &Leg::is_paced))
-    add(wanted, lead_);
-  add(wanted <= slack ? wanted : slack / 2, 0);
-  return ladders;
+  if (wanted == 0) return {};
+  Ladder waiting = ladder;
+  for (std::size_t rung = 0; rung < waits.size(); ++rung)
+    add_wait(waiting, rung, waits[rung] * (wanted <= slack ? wanted : slack / 2) / wanted);
+  const std::optional<std::size_t> first = rung_for_lead(route, waits);
+  if (!first || lead_ == 0 || wanted + lead_ > slack) return {waiting};
+  Ladder leading = waiting;
+  add_wait(leading, *first, lead_);
+  return {leading, waiting};
 }
 
 void stagger(const Plant& plant, const Occupancy& booked, const Spec& spec, Grant& grant) {

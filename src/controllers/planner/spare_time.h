@@ -4,6 +4,9 @@
 // same, as far as its deadline allows. Longer waits keep every proof, and none is refused for lack of them.
 
 #include <absl/container/inlined_vector.h>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "model/occupancy.h"
 #include "planner/ladder.h"
@@ -25,12 +28,16 @@ class DefaultWaits {
   [[nodiscard]] Ladders ladders_for(const Topology& topology, const Spec& spec, const Route& route, SearchFilter filter,
                                     const Ladder& ladder, Slots slack) const;
 
+  bool keeps_pace = false;  // the search is at a hosted camera's present pace
+  bool were_taken = false;  // by some line of the plan
+
  private:
   [[nodiscard]] std::vector<Slots> wanted_on(const Topology& topology, NodeIndex source, const Route& route) const;
+  [[nodiscard]] std::optional<std::size_t> rung_for_lead(const Route& route, std::span<const Slots> waits) const;
 
   Slots wait_ = 0;   // after a hop
   Slots stall_ = 0;  // in a segment's run
-  Slots lead_ = 0;   // before the first hop
+  Slots lead_ = 0;   // before the first job
 };
 
 // Frames that are released together wait for each other, also beside an idle lane. So the seats of a batch get phases

@@ -106,6 +106,8 @@ void Topology::find_transits() {
   }
   double distance = 0;
   double fixed = 0;
+  double from_edges = 0;
+  std::size_t edge_links = 0;
   for (LinkIndex index = 0; index < plant_->links().size(); ++index) {
     const Link& link = plant_->links()[index];
     const TransitId id = intern(link.jitter, Micros{link.delay_us} + timing.clock_error_us);
@@ -116,6 +118,10 @@ void Topology::find_transits() {
       if (plant_->is_paced(way)) transit_after_[way] = intern(sender.stall.value_or(sender.jitter), 0);
     }
     distance += transit_distances_[id];
+    if (plant_->nodes()[link.a].kind == NodeKind::edge || plant_->nodes()[link.b].kind == NodeKind::edge) {
+      from_edges += transit_distances_[id];
+      ++edge_links;
+    }
     const auto unavoidable = static_cast<float>(1 + transits_[id].least() + transits_[id].usual_loss());
     unavoidable_share_ = std::min(unavoidable_share_, unavoidable / static_cast<float>(transit_distances_[id]));
     fixed += static_cast<double>(std::min<Slots>(1 + transits_[id].least(), transit_distances_[id]));
@@ -126,6 +132,7 @@ void Topology::find_transits() {
   // A link of a segment need not take a whole slot.
   if (plant_->has_segments()) std::tie(mildest_link_, unavoidable_share_) = std::pair(intern(kNoJitter, 0), 0.0F);
   link_distance_ = static_cast<float>(distance / static_cast<double>(plant_->links().size()));
+  if (edge_links > 0) edge_link_distance_ = static_cast<float>(from_edges / static_cast<double>(edge_links));
   guard_share_ = static_cast<float>(1 - fixed / distance);
 }
 

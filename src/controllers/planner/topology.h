@@ -97,6 +97,8 @@ class Topology {
   // The distance that an average link adds, and the share of that which is its guard.
   [[nodiscard]] float link_distance() const { return link_distance_; }
   [[nodiscard]] float guard_share() const { return guard_share_; }
+  // The same for the links of edge nodes. Most links are devices', which may be far slower.
+  [[nodiscard]] float edge_link_distance() const { return edge_link_distance_; }
   // The least share of any link's distance that is lost whatever its ladder.
   [[nodiscard]] float unavoidable_share() const { return unavoidable_share_; }
 
@@ -135,6 +137,7 @@ class Topology {
   std::vector<std::uint32_t> resource_numbers_;
   std::uint32_t edge_count_ = 0;
   float link_distance_ = 1;
+  float edge_link_distance_ = 1;
   float guard_share_ = 0;
   float unavoidable_share_ = 1;
 
