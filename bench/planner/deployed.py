@@ -11,8 +11,8 @@ import json
 import random
 import sys
 import tempfile
-from collections import defaultdict
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -96,6 +96,10 @@ def with_twice_the_memory(form: Form) -> Form:
     return with_nodes(form, lambda node: node | {key: 2 * node[key] for key in node if key.endswith("buffer_bytes")})
 
 
+def with_exact_paces(form: Form) -> Form:
+    return with_nodes(form, lambda node: node | {"send_window_us": 0} if "host" in node else node)
+
+
 def in_one_tree(form: Form) -> Form:
     devices = {node["id"] for node in form.plant["nodes"] if "host" in node}
     cables = {link["id"] for link in form.plant["links"] if devices & {link["a"], link["b"]}}
@@ -113,6 +117,7 @@ VARIANTS: dict[str, Callable[[Form], Form]] = {
     "tight-first": lambda form: in_order(form, lambda chain: int(chain["deadline_us"])),
     "loose-first": lambda form: in_order(form, lambda chain: -int(chain["deadline_us"])),
     "more-memory": with_twice_the_memory,
+    "exact-paces": with_exact_paces,
     "one-tree": in_one_tree,
     "one-class": in_one_class,
     "unassigned": lambda form: in_one_class(in_one_tree(form))}
@@ -135,6 +140,32 @@ def schedule(form: Form, folder: Path, cycles: int = 0) -> Held:
                 report["planning_us"]["mean"] / 1e3, report["planning_us"]["p99"] / 1e3)
 
 
+def losses(form: Form) -> dict[str, list[str]]:
+    """The servers of the zone that has the most, and the switch with the most trunks."""
+    nodes = {node["id"]: node for node in form.plant["nodes"]}
+    (zone, _), = Counter(node["zone"] for node in nodes.values() if node["kind"] == "edge").most_common(1)
+    trunks = [link for link in form.plant["links"] if all(nodes[link[end]]["kind"] == "switch" for end in "ab")]
+    (switch, _), = Counter(link[end] for link in trunks for end in "ab").most_common(1)
+    return {f"room {zone}": [name for name, node in nodes.items() if node["kind"] == "edge" and node["zone"] == zone],
+            f"switch {switch}": [switch]}
+
+
+def with_more_trees(form: Form, folder: Path) -> Form:
+    bare = Form({key: value for key, value in form.plant.items() if key != "trees"}, form.chains)
+    files = save(with_nodes(bare, lambda node: {key: node[key] for key in node if key != "host"}), folder)
+    run(BIN, "assign", *files, "--hosts", 3, "--more-trees", "--out", files[0])
+    return load(folder)
+
+
+def lose(name: str, form: Form, folder: Path) -> Iterator[str]:
+    for what, nodes in losses(form).items():
+        plant, scenario = save(form, folder / name)
+        with scenario.open("a") as file:
+            print(json.dumps({"at_ms": 1, "op": "fail", "how": "kill", "nodes": nodes}), file=file)
+        report = json.loads(run(BIN, "schedule", plant, scenario, "-o", "json"))
+        yield f"  {name:12} {report['admitted']:6}, without {what}: {report['revoked']} of {report['displaced']} revoked"
+
+
 def describe(name: str, held: Held, whole: Held) -> str:
     return (f"  {name:12} {held.chains:6} {held.chains / whole.chains:7.1%} {held.empty:5} of {held.protected:<5}"
             f"{held.mean_ms:8.2f} {held.p99_ms:8.2f}")
@@ -146,6 +177,10 @@ def measure(family: str, seed: int, folder: Path, args: argparse.Namespace) -> s
     lines = [f"{family}, seed {seed}: {len(agents.chains)} chains offered", describe("agents", whole, whole),
              describe("deployed", schedule(deployed, folder / "deployed", args.cycles), whole)]
     lines += [describe(name, schedule(VARIANTS[name](deployed), folder / name), whole) for name in args.variants]
+    if args.losses:
+        forms = {"agents": agents, "deployed": deployed, "exact-paces": with_exact_paces(deployed),
+                 "more-trees": with_more_trees(deployed, folder / "more-trees")}
+        lines += [line for name, form in forms.items() for line in lose(name, form, folder / "losses")]
     return "\n".join(lines)
 
 
@@ -157,6 +192,8 @@ def main() -> None:
                         help="other orders of the chains, and other forms of the deployed plant")
     parser.add_argument("--cycles", type=int, default=0,
                         help="also check the deployed ledger from outside, and play so many cycles packet by packet")
+    parser.add_argument("--losses", action="store_true",
+                        help="also count the chains that a lost room and a lost core switch revoke; this can take minutes")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the files in DIR/FAMILY-SEED/FORM")
     args = parser.parse_args()

@@ -60,6 +60,13 @@ class Assign(harness.TestCase):
         self.assertEqual(run_json("schedule", self.out, self.chains)["chains"], len(CHAINS))
         self.assertNotIn("assign", run("validate", self.out, self.chains).stdout)
 
+    def test_each_command_on_the_way_to_the_switches_names_assign_if_many_devices_state_no_tree(self):
+        assigned = self.assign(two_ways(cameras=20), "--hosts", 2)
+        bare = self.write("bare.json", {key: value for key, value in assigned.items() if key != "trees"})
+        for plant in (bare, self.out):
+            for command in (["validate", plant], ["init", "--plant", plant, "--data-dir", self.folder / plant.stem]):
+                self.assertEqual("Run `assign`" in run(*command).stdout, plant == bare)
+
     def test_validate_names_the_small_class_for_a_tight_loop_beside_pictures(self):
         one_class = self.write("before.json", self.in_one_tree())
         self.assertNotIn("small_dscp", run("validate", one_class, "-f", self.chains).stdout)

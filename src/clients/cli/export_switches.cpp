@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cli/files.h"
+#include "cli/plant_advice.h"
 #include "cli/remote.h"
 #include "cli/terminal.h"
 #include "commissioning/linux_commands.h"
@@ -240,6 +241,7 @@ int export_switches(const Arguments& arguments) {
   } else if (arguments.json()) {
     Printer(*plant, method).print_as_json(setups);
   } else {
+    advise_on(*plant);
     Printer(*plant, method).print_tables(setups);
   }
   return kOk;

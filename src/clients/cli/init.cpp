@@ -4,6 +4,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "cli/command.h"
+#include "cli/plant_advice.h"
 #include "cli/terminal.h"
 #include "format/document.h"
 #include "format/plant_limits.h"
@@ -58,9 +59,11 @@ int init(const Arguments& arguments) {
   if (arguments.has("--plant") == arguments.has("--backup")) throw InputError("give either --plant or --backup");
   const std::string directory = arguments.text("--data-dir");
   const bool replace = arguments.has("--replace");
+  const PlantPtr plant = arguments.has("--plant") ? runnable_plant(arguments.text("--plant")) : nullptr;
   const server::Seeded seeded =
-      arguments.has("--plant") ? server::found_cluster(directory, runnable_plant(arguments.text("--plant")), replace)
-                               : server::restore_cluster(directory, load_backup(arguments.text("--backup")), replace);
+      plant ? server::found_cluster(directory, plant, replace)
+            : server::restore_cluster(directory, load_backup(arguments.text("--backup")), replace);
+  if (plant && !arguments.json()) advise_on(*plant);
   // Only a restore makes the others give up their ledger: a new plant on one of them must not wipe a running cluster.
   const bool others_hold_data = replace && arguments.has("--plant");
   return report(arguments, seeded,

@@ -1,72 +1,12 @@
-#include <algorithm>
-
 #include "cli/command.h"
 #include "cli/files.h"
+#include "cli/plant_advice.h"
 #include "cli/terminal.h"
-#include "commissioning/assign.h"
-#include "commissioning/further_trees.h"
 #include "format/plant_limits.h"
 #include "format/write.h"
-#include "model/graph.h"
-#include "model/passive.h"
-#include "model/trees.h"
 
 namespace hollowmere::cli {
 namespace {
-
-// A trunk that stays below this share has short queues in any tree.
-constexpr double kRoomyTrunk = 0.25;
-
-void name_assign_if_it_helps(const Plant& plant, const client::Changes& changes) {
-  if (changes.list.empty()) {
-    // Without the chains, only the number of devices can tell.
-    constexpr std::ptrdiff_t kManyDevices = 20;
-    const auto is_open = [&](const Link& link) {
-      return !link.trees && (plant.is_hosted(link.a) || plant.is_hosted(link.b));
-    };
-    if (const auto open = std::ranges::count_if(plant.links(), is_open);
-        open >= kManyDevices && plant.trees().count() > 1)
-      say("{} hosted devices state no tree, so all are in the first of {}. `assign` spreads them, which often lets "
-          "more chains fit.",
-          open, plant.trees().count());
-    return;
-  }
-  const commissioning::Assignment better = commissioning::assign(plant, specs_in(changes), {});
-  if (better.fullest_trunk_before > std::max(kRoomyTrunk, 1.1 * better.fullest_trunk_after)) {
-    say("`assign` would help: it spreads {} over the trees, so that the fullest trunk has about {:.0f}% of its rate "
-        "booked in place of {:.0f}%.",
-        counted(better.given_trees, "hosted device"), 100 * better.fullest_trunk_after,
-        100 * better.fullest_trunk_before);
-  }
-  if (better.given_small > 0)
-    say("`assign` would help: it gives the small class to {} with no stated class.",
-        counted(better.given_small, "hosted device"));
-}
-
-// `assign` cannot add the class, since the switches must get its queue first.
-void name_small_class_if_it_helps(const Plant& plant, const client::Changes& changes) {
-  // A loop with less time than this cannot wait behind pictures at each port of a full plant.
-  constexpr std::int32_t kTightUs = 10'000;
-  if (plant.layout().packets.has_small_class()) return;
-  const std::vector<SpecPtr> specs = specs_in(changes);
-  const auto is_small = [&](const SpecPtr& spec) { return is_line(*spec) && spec->bytes < full_frame(plant); };
-  const auto loops = std::ranges::count_if(specs, [&](const SpecPtr& spec) {
-    return is_small(spec) && spec->deadline_us <= kTightUs && plant.is_hosted(spec->source);
-  });
-  if (loops == 0 || std::ranges::all_of(specs, is_small) || std::ranges::none_of(plant.nodes(), &Node::passive)) return;
-  say("Pictures share their queues with {} of {} or less, which may not fit so. State small_dscp and small_pcp, and "
-      "run `assign`.",
-      counted(loops, "control loop"), duration_text(kTightUs));
-}
-
-void name_more_trees_if_they_help(const Plant& plant) {
-  std::vector<NodeIndex> devices;
-  for (NodeIndex node = 0; node < plant.nodes().size(); ++node) {
-    if (plant.nodes()[node].hosts.size() > 1) devices.push_back(node);
-  }
-  if (const std::size_t forks = commissioning::forks_without_tree(plant, devices).size(); forks > 0)
-    say("{} `assign --more-trees` adds such trees for devices that state none.", commissioning::describe_forks(forks));
-}
 
 int validate(const Arguments& arguments) {
   const PlantPtr plant = load_plant_file(arguments.text("PLANT"));
@@ -83,9 +23,7 @@ int validate(const Arguments& arguments) {
       duration_text(plant->timing().slot_us));
   if (arguments.has("--file") || arguments.has("CHAINS"))
     say("So are the chain files: {}. `schedule` says what fits.", counted(changes.list.size(), "chain"));
-  name_assign_if_it_helps(*plant, changes);
-  name_small_class_if_it_helps(*plant, changes);
-  name_more_trees_if_they_help(*plant);
+  advise_on(*plant, specs_in(changes));
   return kOk;
 }
 

@@ -30,6 +30,18 @@ std::string remedy_by_trees(const Plant& plant, const Spec& spec, ResourceIndex 
   return {};
 }
 
+// For a port that has the rate, but not the memory or the time.
+std::string remedy_by_window(const Plant& plant, const Spec& spec, const Shortage& shortage) {
+  const Node& source = plant.nodes()[spec.source];
+  if (!plant.is_paced(shortage.resource) || shortage.available > 0 || !plant.is_hosted(spec.source) ||
+      source.send_window_us || spec.bytes < full_frame(plant))
+    return {};
+  return fmt::format(
+      "; {} states no send_window_us, so it may be {} us ahead of its pace, and cameras that keep to theirs queue far "
+      "less",
+      source.id, send_window_us(source));
+}
+
 std::string remedy_by_class(const Plant& plant, const Spec& spec) {
   if (!is_line(spec) || spec.bytes >= full_frame(plant)) return {};
   if (!plant.layout().packets.has_small_class())
@@ -53,7 +65,10 @@ std::string remedy_by_hosts(const Plant& plant, const Spec& spec, NodeIndex over
 }  // namespace
 
 std::string remedy_in_plant(const Plant& plant, const Spec& spec, const Refusal& refusal) {
-  if (refusal.shortage) return remedy_by_trees(plant, spec, refusal.shortage->resource);
+  if (refusal.shortage) {
+    const std::string trees = remedy_by_trees(plant, spec, refusal.shortage->resource);
+    return trees.empty() ? remedy_by_window(plant, spec, *refusal.shortage) : trees;
+  }
   if (refusal.field == "machine" && refusal.part && refusal.reason == Reason::no_room)
     return remedy_by_hosts(plant, spec, index_of_part(*refusal.part));
   return refusal.field == "deadline_us" && refusal.reason != Reason::impossible ? remedy_by_class(plant, spec) : "";
