@@ -152,7 +152,7 @@ def losses(form: Form) -> dict[str, list[str]]:
 
 def with_more_trees(form: Form, folder: Path) -> Form:
     bare = Form({key: value for key, value in form.plant.items() if key != "trees"}, form.chains)
-    files = save(with_nodes(bare, lambda node: {key: node[key] for key in node if key != "host"}), folder)
+    files = save(with_nodes(bare, lambda node: {key: node[key] for key in node if key not in ("host", "class")}), folder)
     run(BIN, "assign", *files, "--hosts", 3, "--more-trees", "--out", files[0])
     return load(folder)
 

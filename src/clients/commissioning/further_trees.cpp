@@ -80,8 +80,8 @@ bool has_tree_with_two_ways(const Plant& plant, NodeIndex fork) {
 // The two sides of a fork take turns. Each takes the nearest edge node that is left, with the switches on its way.
 class Sides {
  public:
-  // Half of the forks are mirrored, so that together they use all trunks.
-  Sides(const Plant& plant, NodeIndex fork, bool is_mirrored) : plant_(plant), fork_(fork), is_mirrored_(is_mirrored) {}
+  // Forks with other numbers break ties in other ways, so that together they use all trunks.
+  Sides(const Plant& plant, NodeIndex fork, std::size_t number) : plant_(plant), fork_(fork), number_(number) {}
 
   // Empty unless both find one.
   std::vector<ResourceIndex> grow() {
@@ -116,6 +116,7 @@ class Sides {
       if (depths_.at(side) == depth) continue;
       // The trunks that it has come first, so that it needs few switches.
       for (const bool is_own : {true, false}) {
+        const auto known = std::ssize(reached);
         for (const Plant::Port& port : plant_.ports(reached[next])) {
           const auto taken = taken_.find(port.to);
           const bool may_pass = taken == taken_.end() ? !is_own && (next > 0 || !depths_.at(side))
@@ -123,8 +124,9 @@ class Sides {
           if (is_open_trunk(plant_, port) && may_pass && steps.try_emplace(port.to, Step{port.out, depth + 1}).second)
             reached.push_back(port.to);
         }
+        if ((number_ >> std::min<std::size_t>(depth, 31)) % 2 == 1)
+          std::reverse(reached.begin() + known, reached.end());
       }
-      if (next == 0 && is_mirrored_) std::reverse(reached.begin() + 1, reached.end());
     }
     return false;
   }
@@ -143,7 +145,7 @@ class Sides {
 
   const Plant& plant_;
   NodeIndex fork_;
-  bool is_mirrored_;
+  std::size_t number_;
   std::array<std::optional<std::size_t>, 2> depths_;  // of each side's edge nodes
   absl::flat_hash_map<NodeIndex, std::pair<std::size_t, ResourceIndex>>
       taken_;  // the side, and the link that leads there
@@ -198,7 +200,7 @@ std::vector<Fork> forks_without_tree(const Plant& plant, std::span<const NodeInd
       const auto [place, is_new] = places.try_emplace(at, forks.size());
       if (is_new) forks.emplace_back();
       if (is_new && !has_server(plant, at) && !has_tree_with_two_ways(plant, at))
-        forks.back().ways = Sides(plant, at, forks.size() % 2 == 0).grow();
+        forks.back().ways = Sides(plant, at, forks.size()).grow();
       forks[place->second].switches.push_back(port.to);
     }
   }
