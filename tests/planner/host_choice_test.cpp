@@ -122,6 +122,18 @@ TEST_F(FullTrunk, IsRefusedWithoutASearchAndNamesTheRemedy) {
   EXPECT_THAT(refusal.message, ::testing::ContainsRegex("its rates come to .* states no tree.*`assign`"));
 }
 
+TEST_F(FullTrunk, PicturesLeaveSomeOfAPortsMemoryToSmallMessages) {
+  Layout layout = plant->layout();
+  layout.nodes[plant->ports(cameras[0]).front().to].port_buffer_bytes = 100'000;
+  desk.emplace(plant = std::make_shared<const Plant>(layout));
+  spec.bytes = 3'000;
+  std::size_t held = 0;
+  while (desk->put(chain(held)).index() == 0) ++held;
+  EXPECT_THAT(desk->refuse(spec).message, ::testing::HasSubstr("too little of its memory to small messages"));
+  spec.bytes = 200;
+  for (std::size_t loop = 0; loop < 8; ++loop) EXPECT_EQ(desk->put(chain(held + loop)).index(), 0U) << loop;
+}
+
 TEST_F(FullTrunk, APlannerThatOnlyFollowsPlansAsOneThatChecks) {
   planner::Planner follower(plant);
   std::vector<GrantPtr> booked;

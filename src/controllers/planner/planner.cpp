@@ -108,6 +108,7 @@ class Planner::Impl {
     const bool is_newcomer =
         std::ranges::count(earlier, nullptr) == std::ssize(earlier) && !options.is_out && options.may_lack.empty();
     search_.segments().set_needs_headroom((is_newcomer || options.leaves_headroom) && has_many_devices_);
+    search_.ports().set_spares_memory(is_newcomer && has_many_devices_);
     if (!paces.empty() && !options.twin && options.protects.empty()) {
       PlanOptions quick = options;
       quick.explain = false;
@@ -120,6 +121,7 @@ class Planner::Impl {
       refusal->message += remedy_in_plant(*plant_, spec, *refusal);
     }
     search_.segments().set_needs_headroom(false);
+    search_.ports().set_spares_memory(false);
     return plan;
   }
 

@@ -28,6 +28,9 @@ constexpr Micros kQuieterWayBack = 3;
 constexpr float kNewInputPrice = 0.2F;
 // Below this share in use, a switch's shared memory has next to no price.
 constexpr float kIdleMemory = 0.2F;
+// Memory that pictures have filled to the last byte would keep out all control loops, which need very little.
+constexpr std::int64_t kSparedPercentOfAPort = 3;
+constexpr std::int64_t kSparedPercentOfASwitch = 1;
 constexpr std::int64_t kEffortForADraw = 40;
 
 Micros least_wcet_us(const Stage& stage) {
@@ -98,6 +101,15 @@ Queues::Fill PortRoom::fill_with(const PortDraw& draw) const {
   PortDraw wider = draw;
   wider.widen_to(booked);
   return levels_->within_allowances(draw.port, levels_->queues().fill_with(wider, booked));
+}
+
+bool PortRoom::fits(const PortDraw& draw, Queues::Fill fill) const {
+  if (spares_memory_ && levels_ != &empty_ && fill.memory_bytes > 0 && draw.frame_bytes >= full_frame(plant_)) {
+    const Node& node = plant_.nodes()[plant_.from(draw.port)];
+    fill.memory_bytes += port_buffer_bytes(node) * kSparedPercentOfAPort / 100;
+    fill.switch_memory_bytes += node.buffer_bytes * kSparedPercentOfASwitch / 100;
+  }
+  return !levels_->queues().limit_passed(draw.port, fill);
 }
 
 std::optional<Obstacle> PortRoom::obstacle_to(const Grant& grant, Effort& effort) {
@@ -182,7 +194,7 @@ std::optional<Shortage> PortRoom::shortage_for(const Flow& flow, Slots period) {
   for (const Flow::Leg& leg : flow.legs) {
     std::tie(draw.port, draw.rate) = std::tie(leg.port, leg.rate);
     const Queues::Fill fill = levels_->within_allowances(leg.port, levels_->queues().fill_with(draw, {}));
-    if (!fits(leg.port, fill)) {
+    if (!fits(draw, fill)) {
       note_cause(leg.port, fill);
       return shortage_at(leg.port, fill, draw.rate, period);
     }
@@ -273,7 +285,7 @@ Queues::Fill PortRoom::rough_fill_with(const PortDraw& draw) const {
   worst.memory_bytes += now.memory_bytes > 0 ? burst : 0;
   worst.switch_memory_bytes += burst;
   ++worst.keep_alives;
-  return now.stay_us[draw.queue_class] > 0 && fits(draw.port, worst) ? now : fill_with(draw);
+  return now.stay_us[draw.queue_class] > 0 && fits(draw, worst) ? now : fill_with(draw);
 }
 
 // The price of the link's rate is the cost model's. This is the like for the memory and the time of its queue.
@@ -281,9 +293,9 @@ float PortRoom::queue_cost(const Underway& way, ResourceIndex link, std::int64_t
   PortDraw draw = way.draw;
   draw.port = link;
   const Queues::Fill fill = rough_fill_with(draw);
-  if (!fits(link, fill)) {
+  if (!fits(draw, fill)) {
     draw.rate = way.least_rate;
-    return takes_full_ports_ || fits(link, fill_with(draw)) ? kFullPortCost : kUnusable;
+    return takes_full_ports_ || fits(draw, fill_with(draw)) ? kFullPortCost : kUnusable;
   }
   const Node& node = plant_.nodes()[plant_.from(link)];
   const auto share = [](std::int64_t part, std::int64_t whole) {
@@ -359,6 +371,10 @@ std::optional<std::string> PortRoom::cause_at(ResourceIndex port, bool empty) {
   told_ = obstacle.chain;
   if (obstacle.fill.rate >= INT32_MAX)
     return fmt::format("the stall of {} leaves no time to send within a period", plant_.nodes()[plant_.from(port)].id);
+  if (obstacle.chain == kNoChain && !empty_.queues().limit_passed(obstacle.port, obstacle.fill)) {
+    return fmt::format("with this chain the queues of {} would leave too little of its memory to small messages",
+                       plant_.nodes()[plant_.from(port)].id);
+  }
   const std::string where = obstacle.port == port ? ""
                                                   : fmt::format("the queue of link {} after it grows, and ",
                                                                 plant_.part_id(part_of(obstacle.port)));

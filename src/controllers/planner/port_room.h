@@ -29,6 +29,8 @@ class PortRoom {
   // Both must outlive this.
   PortRoom(const Topology& topology, Bookings& bookings);
 
+  // Whether a picture must leave a little of each memory to small messages. It holds until the next call.
+  void set_spares_memory(bool spares) { spares_memory_ = spares; }
   // The spec must stay as it is until the next call.
   void open(const Spec& spec, SearchFilter filter);
 
@@ -37,9 +39,7 @@ class PortRoom {
   [[nodiscard]] PortDraw first_draw(NodeIndex sender, std::size_t layer, std::int64_t wire_bytes) const;
   // It allows the stays that the port could reach by itself.
   [[nodiscard]] Queues::Fill fill_with(const PortDraw& draw) const;
-  [[nodiscard]] bool fits(ResourceIndex port, const Queues::Fill& fill) const {
-    return !levels_->queues().limit_passed(port, fill);
-  }
+  [[nodiscard]] bool fits(const PortDraw& draw, Queues::Fill fill) const;
   // What keeps out a grant whose segments have room at each port by itself. Their ports' levels rise together, and
   // raise those after them.
   [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant, Effort& effort);
@@ -95,6 +95,7 @@ class PortRoom {
   Levels empty_;
   Levels* levels_ = &empty_;
   const Spec* spec_ = nullptr;
+  bool spares_memory_ = false;
   bool is_branch_ = false;
   bool takes_full_ports_ = false;
   std::vector<PortDraw> shared_;  // of the chain's booked pacers that a new segment may share

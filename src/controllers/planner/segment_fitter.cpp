@@ -122,7 +122,7 @@ void SegmentFitter::measure(Draft& draft) {
     const Queues::Fill fill = room_.fill_with(draw);
     const Micros level_us = level_for(fill.stay_us[draw.queue_class]);
     const Micros full_us = std::max(room_.full_level_us(draw), level_us + level_us / 4);
-    if (!room_.fits(draw.port, fill)) {
+    if (!room_.fits(draw, fill)) {
       draft.blocked = {leg, draw.rate, fill};
     } else {
       draft.needed_us += level_us;
