@@ -148,8 +148,8 @@ class Leader final : ledger::CommandLog {
     fmt::print("running: {}; revoked: {}; still out: {}; lacking protection: {}\n", spread_of(running),
                spread_of(revoked), out_.size(), lacking);
     fmt::print("revoked by priority:{}\n", by_priority);
-    fmt::print("{} entries with {} places; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n", rounds_,
-               places_, own_ms_, deciding_.busy_ms(), planners);
+    fmt::print("{} entries with {} places, {} revisions; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n",
+               rounds_, places_, ledger_.tables().revision - first_revision_, own_ms_, deciding_.busy_ms(), planners);
   }
 
  private:
@@ -260,6 +260,7 @@ class Leader final : ledger::CommandLog {
   job_pool::Pool pool_;
   repair::Service repairs_{*this, pool_};
   const bool prints_rounds_;
+  const Revision first_revision_ = ledger_.tables().revision;
   const Micros since_us_ = ledger_.tables().time_us;
   std::chrono::steady_clock::time_point began_;
   Duration last_failure_{};

@@ -6,6 +6,7 @@
   room        one of the two server rooms of bench/planner/plants.py goes dark, with its switches
   campus      the same for one of the 20 server rooms of its campus
   passive-room, passive-campus    those two with passive switches
+  hosted-campus   the last with hosted devices and attached chains; it has no programs, so it is only for --write
   halls-67    1,200 neighbouring edge nodes of the site's 10,000 fall silent, with 67% of its compute booked
   halls-90    1,000 of them and the leader, with 90% booked
   works       40 nodes of the steelworks
@@ -64,6 +65,18 @@ def passive(name: str) -> Callable[[Path], object]:
     return write
 
 
+def hosted(name: str) -> Callable[[Path], object]:
+    def write(folder: Path) -> None:
+        passive(name)(folder)
+        plant, scenario = folder / "plant.json", folder / "scenario.jsonl"
+        plant.write_text(json.dumps(json.loads(plant.read_text()) | {"small_dscp": 48, "small_pcp": 6}))
+        events = [json.loads(line) for line in scenario.read_text().splitlines()]
+        write_events(scenario, [event | {"chain": event["chain"] | {"attached": True}} for event in events
+                                if event["op"] == "put" and event["at_ms"] == 0])
+        harness.run("assign", plant, scenario, "--hosts", 3, "--out", plant)
+    return write
+
+
 def in_zone(zone: str) -> Callable[[list[Json]], list[Json]]:
     return lambda nodes: [node for node in nodes if node["zone"] == zone]
 
@@ -78,6 +91,7 @@ CASES = {
     "campus": Case(of_family("campus"), in_zone("block13-it"), 16, 0.01),
     "passive-room": Case(passive("rooms"), in_zone("east"), 16, 0.1),
     "passive-campus": Case(passive("campus"), in_zone("block13-it"), 16, 0.01),
+    "hosted-campus": Case(hosted("campus"), in_zone("block13-it"), 16, 0.01),
     "halls-67": Case(generated(*SITE), first_edges(1_200), 16, 0.01),
     "halls-90": Case(generated(*SITE, "--chains", 102_000), first_edges(1_000), 16, 0.01, with_leader=True),
     "works": Case(generated(), first_edges(40), 16, 1),
@@ -135,7 +149,7 @@ def main() -> None:
     if unknown := set(options.cases) - CASES.keys():
         parser.error(f"no such case: {', '.join(sorted(unknown))}")
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    for name in options.cases or CASES:
+    for name in options.cases or [name for name in CASES if options.write or name != "hosted-campus"]:
         if options.write:
             (options.write / name).mkdir(parents=True)
             write_case(CASES[name], options.write / name)

@@ -11,7 +11,7 @@
 namespace hollowmere::repair {
 namespace {
 
-constexpr Sizes kNoCrowd{.crowd_above = SIZE_MAX};
+constexpr Sizes kNoPass{.few = SIZE_MAX};
 
 // Three of the eight areas of a nearly full steelworks lose their edge nodes.
 class LargeFailure : public ::testing::Test {
@@ -75,7 +75,8 @@ TEST_F(LargeFailure, ThePlacesThatThreadsFindAtOnceFitTogether) {
   std::vector<Task> tasks;
   for (const std::string& id : in_state(State::displaced))
     tasks.push_back({ledger.find(id), need_of(ledger.tables(), *ledger.find(id)).value()});
-  Round round(ledger.tables(), tasks, {.kind = Round::Kind::pass, .is_crowd = true});
+  std::ranges::stable_sort(tasks, {}, &Task::turn);
+  Round round(ledger.tables(), tasks, {.kind = Round::Kind::pass});
   const ledger::View view = ledger.view();
   std::atomic<int> last_ones = 0;
   {
@@ -97,7 +98,7 @@ TEST_F(LargeFailure, ThePlacesThatThreadsFindAtOnceFitTogether) {
     EXPECT_EQ(std::ranges::count(ledger.find(item.id)->grants, item.grants.front(), &Holding::grant), 1) << item.id;
 }
 
-TEST_F(LargeFailure, APlaceThatNeedsItsChainsOwnRoomIsKeptUntilThePathIsDown) {
+TEST_F(LargeFailure, APlaceThatNeedsOldRoomIsKeptUntilAVerdictFreesThat) {
   silent.clear();
   for (int area = 0; area < 8; ++area) silent.push_back(node_part(works().node(fmt::format("a{}-sw0", area))));
   Leader leader(ledger, 4);
@@ -111,14 +112,16 @@ TEST_F(LargeFailure, APlaceThatNeedsItsChainsOwnRoomIsKeptUntilThePathIsDown) {
     }
   }
   ASSERT_GT(not_taken.size(), 10U);
-  judge(leader, Condition::down);
-  while (leader.plan(true)) leader.commit();
+  judge(leader, Condition::failed);
+  while (leader.plan(true) && leader.proposed().items.front().grants.size() == 1 &&
+         leader.proposed().items.front().preempts.empty())
+    leader.commit();
   for (const auto& [id, grant] : not_taken)
     EXPECT_EQ(std::ranges::count(ledger.find(id)->grants, grant, &Holding::grant), 1) << id;
 }
 
 // The planners have had the time for the first two steps of the verdict, and never answer at the last.
-TEST_F(LargeFailure, OneEntryRevokesWhateverHasNoPlaceAfterASecondAndAHalf) {
+TEST_F(LargeFailure, OneEntryRevokesWhateverWasSearchedInVainAfterASecondAndAHalf) {
   Leader leader(ledger, 4);
   for (const Condition condition : {Condition::suspect, Condition::down}) {
     judge(leader, condition);
@@ -136,8 +139,13 @@ TEST_F(LargeFailure, OneEntryRevokesWhateverHasNoPlaceAfterASecondAndAHalf) {
   leader.commit();
   EXPECT_GT(revocations, 300U);
   EXPECT_EQ(in_state(State::revoked).size(), revocations);
-  for (const std::string& id : in_state(State::displaced))
-    EXPECT_FALSE(need_of(ledger.tables(), *ledger.find(id))) << id << " has no grant on its way";
+  // The rest have places that needed the final verdict, or a right to a lower priority's.
+  std::set<std::string> waiting = in_state(State::displaced);
+  std::erase_if(waiting, [&](const std::string& id) { return !need_of(ledger.tables(), *ledger.find(id)); });
+  EXPECT_LT(waiting.size(), revocations / 10);
+  leader.workers_rest = false;
+  while (leader.plan(true)) leader.commit();
+  EXPECT_LT(in_state(State::revoked).size(), revocations + waiting.size());
 }
 
 TEST_F(LargeFailure, ALeaderThatComesAfterTheTwoSecondsSearchesBeforeItRevokes) {
@@ -154,7 +162,7 @@ TEST_F(LargeFailure, RevokesHardlyMoreThanOneStrictSolveAtTheFinalVerdict) {
   const auto count_from = [&](int priority, const auto& ids) {
     return std::ranges::count_if(ids, [&](const auto& id) { return ledger.find(id)->spec->priority >= priority; });
   };
-  Leader strict(ledger, 1, kNoCrowd);
+  Leader strict(ledger, 1, kNoPass);
   judge(strict, Condition::failed);
   while (strict.plan(true)) strict.commit();
   const std::set<std::string> least = in_state(State::revoked);
@@ -169,18 +177,19 @@ TEST_F(LargeFailure, RevokesHardlyMoreThanOneStrictSolveAtTheFinalVerdict) {
     EXPECT_LE(count_from(priority, revoked), count_from(priority, foretold) + std::ssize(foretold) / 50) << priority;
 }
 
-// On a busy plant some room opens during every round, so they would be planned again until the time is up.
-TEST_F(LargeFailure, OnlyInACrowdDoRevocationsStandThoughAChainHasRetiredMeanwhile) {
-  for (const Sizes& sizes : {kNoCrowd, Sizes()}) {
-    ledger = Ledger(works().copy());
-    Leader leader(ledger, 4, sizes);
-    judge(leader, Condition::failed);
-    const auto revokes = [](const Repair::Item& item) { return item.revocation.has_value(); };
-    while (leader.plan(true) && std::ranges::none_of(leader.proposed().items, revokes)) leader.commit();
+// On a busy plant some room opens during every round, so they are planned again until the time is up.
+TEST_F(LargeFailure, RevocationsStandOnlyAtTheFixedTimeIfRoomKeepsOpening) {
+  Leader leader(ledger, 4);
+  judge(leader, Condition::failed);
+  const auto revokes = [](const Repair::Item& item) { return item.revocation.has_value(); };
+  for (const bool is_time_up : {false, true}) {
+    while (leader.plan() && std::ranges::none_of(leader.proposed().items, revokes)) leader.commit();
     ASSERT_TRUE(leader.plan());
     retire_one_that_runs(leader);
     leader.commit();
-    EXPECT_EQ(in_state(State::revoked).empty(), sizes.crowd_above == SIZE_MAX);
+    EXPECT_EQ(in_state(State::revoked).size() > 300, is_time_up);
+    EXPECT_EQ(in_state(State::revoked).empty(), !is_time_up);
+    leader.pass(1'300 * kMillisecond);
   }
 }
 

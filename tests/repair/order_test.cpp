@@ -318,10 +318,10 @@ TEST_F(Order, AChainGetsTheRoomOfOneThatTheSameRoundRevokes) {
   EXPECT_EQ(grants("low"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
-TEST_F(Order, InACrowdAChainGetsRoomThatOpensWhileItIsPlanned) {
+TEST_F(Order, InAPassAChainGetsRoomThatOpensWhileItIsPlanned) {
   run(spec_of("out", {kEdgeA, kEdgeC}));
   run(spec_of("brief", {kEdgeC}));
-  Leader hurried(ledger, 1, {.few = 0, .crowd_above = 0});
+  Leader hurried(ledger, 1, {.few = 0});
   hurried.apply({SetHealth{{{link_part(link_to(kEdgeA)), Condition::failed, ledger.tables().time_us}}}});
   hurried.pass(10 * kMillisecond);
   ASSERT_TRUE(hurried.plan());
@@ -331,7 +331,57 @@ TEST_F(Order, InACrowdAChainGetsRoomThatOpensWhileItIsPlanned) {
   hurried.pass(50 * kMillisecond);
   ASSERT_TRUE(ledger.find("brief")->grants.empty());
   hurried.mend();
-  expected_failure("W8", state("out") != State::revoked);
+  EXPECT_EQ(grants("out"), (Grants{{kEdgeC, Phase::installing}}));
+}
+
+// Both chains have room, and the planners do not come to them within the two seconds.
+class Starved : public Order {
+ protected:
+  void fail_and_starve(bool readmits_high, bool readmits_low) {
+    for (const auto& [id, priority, readmit] : {std::tuple("high", 7, readmits_high), {"low", 3, readmits_low}}) {
+      Spec spec = spec_of(id, {kWide, priority == 7 ? kEdgeA : kEdgeB}, priority);
+      spec.readmit = readmit;
+      run(spec);
+    }
+    starved.emplace(ledger, 1, Sizes{.few = 0});
+    starved->workers_rest = true;
+    starved->apply({SetHealth{{{link_part(link_to(kWide)), Condition::failed, ledger.tables().time_us}}}});
+    for (int step = 0; step < 19; ++step) {
+      starved->pass(100 * kMillisecond);
+      starved->mend();
+    }
+  }
+
+  void expect_both_to_get_their_room() {
+    starved->workers_rest = false;
+    starved->mend();
+    EXPECT_EQ(grants("high"), (Grants{{kEdgeA, Phase::installing}}));
+    EXPECT_EQ(grants("low"), (Grants{{kEdgeB, Phase::installing}}));
+  }
+
+  std::optional<Leader> starved;
+};
+
+TEST_F(Starved, NoChainIsLostForWantOfTime) {
+  fail_and_starve(false, false);
+  EXPECT_EQ(state("high"), State::displaced);
+  EXPECT_EQ(state("low"), State::displaced);
+  expect_both_to_get_their_room();
+}
+
+TEST_F(Starved, ThoseThatComeBackByThemselvesAreToldInTime) {
+  fail_and_starve(true, true);
+  for (const char* id : {"high", "low"}) {
+    ASSERT_EQ(state(id), State::revoked);
+    EXPECT_THAT(reason(id), ::testing::HasSubstr("its time ran out"));
+  }
+  expect_both_to_get_their_room();
+}
+
+TEST_F(Starved, NoneLosesItsTurnToALowerPriorityThatIsStillOut) {
+  fail_and_starve(true, false);
+  EXPECT_EQ(state("high"), State::displaced);
+  expect_both_to_get_their_room();
 }
 
 // More chains than a round explains at once have lost their node, and the only other one is full.

@@ -179,8 +179,7 @@ class Campaign {
       if (plan_.passive) choice->passive_seed = seed;
       if (plan_.states) choice->state_seed = seed;
       if (plan_.triggers) choice->trigger_seed = seed;
-      if (plan_.large_failures)
-        choice->repair_sizes = {.few = 0, .crowd_above = seed % 3 == 0 ? 1 : SIZE_MAX, .largest_entry = 1 + seed % 4};
+      if (plan_.large_failures) choice->repair_sizes = {.few = 0, .largest_entry = 1 + seed % 4};
       if (plan_.zones || plan_.kind == Kind::dark_zone) choice->zone_seed = seed;
       const std::uint32_t members = plan_.controllers[seed % plan_.controllers.size()];
       World world(seed, plan_.trace);

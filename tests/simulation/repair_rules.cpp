@@ -15,10 +15,10 @@ constexpr Micros kWatchEvery = 50 * kMillisecond;
 constexpr int kMostTries = 25;
 constexpr std::size_t kMostRepairsInASecond = 20;
 
-// In a huge failure only the priorities count, as in the promise.
-bool comes_before(const Spec& one, const Spec& other, bool is_huge) {
-  return one.priority != other.priority || is_huge ? one.priority > other.priority
-                                                   : one.deadline_us < other.deadline_us;
+// At the fixed time only the priorities count, as in the promise.
+bool comes_before(const Spec& one, const Spec& other, bool is_overdue) {
+  return one.priority != other.priority || is_overdue ? one.priority > other.priority
+                                                      : one.deadline_us < other.deadline_us;
 }
 
 }  // namespace
@@ -77,19 +77,20 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
   if (!chain.displacement || spec.stages.size() > 1 || !is_line(spec)) return;
   const ledger::Tables& tables = record_.tables();
   planner::Planner planner = job_pool::planner_for(tables);
-  const bool is_huge = action_of<ledger::Repair>(record_.cause())->basis == ledger::kAnyBasis;
+  const bool is_overdue = action_of<ledger::Repair>(record_.cause())->basis == ledger::kAnyBasis &&
+                          tables.time_us >= chain.displacement->began_us() + micros(timers::kRecheckUntil);
   const auto has_place = [&] {
     return !std::holds_alternative<Refusal>(planner.plan(spec, {.alone = true, .explain = false}));
   };
   if (has_place()) {
-    if (is_huge && revocation.outage.reliefs != reliefs_)
-      return world_.count("excused: a revocation beside room that opened during a huge failure (W8)");
+    if (is_overdue && revocation.outage.reliefs != reliefs_)
+      return world_.count("excused: a revocation beside room that opened too late for another search");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
         tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair))
       return world_.count("excused: a late revocation beside room that opened while it was planned");
     const bool is_late = tables.time_us >= chain.displacement->began_us() + micros(timers::kLastRepair);
-    world_.require(is_huge || is_late, "{} is revoked beside free room", chain.id());
+    world_.require(is_overdue || is_late, "{} is revoked beside free room", chain.id());
     for (const Revocation& other : revocations_) {
       if (&other != &revocation)
         std::ranges::for_each(grants_of(*other.before), std::bind_front(&planner::Planner::book, &planner));
@@ -105,7 +106,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
       const bool is_behind = holding.repairs && !holding.grant->is_fallback() && holding.phase != Phase::draining &&
                              holding.repairs->cause == chain.displacement->cause &&
                              holding.repairs->since_us == chain.displacement->since_us &&
-                             comes_before(spec, *other->leading().spec, is_huge);
+                             comes_before(spec, *other->leading().spec, is_overdue);
       if (other->id() == chain.id() || (!is_newcomer && !is_behind)) continue;
       planner.release(*holding.grant);
       rivals.push_back(fmt::format("{} of {}", is_newcomer ? made_for->second : "the repair", other->id()));

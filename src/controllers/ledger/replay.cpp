@@ -8,6 +8,8 @@
 #include "base/codec.h"
 #include "ledger/effects.h"
 #include "ledger/failures/distant_stakes.h"
+#include "ledger/grants/book_chains.h"
+#include "model/levels.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -91,6 +93,8 @@ void Ledger::replay_statuses(const Effects& effects) {
   };
   // A grant may take room that a later revision of the same command frees.
   std::vector<GrantPtr> doubtful;
+  std::vector<GrantPtr> booked;
+  Unsettled unsettled(occupancy_);
   for (const auto& [before, after] : effects.statuses) {
     store_changes();
     if (after->revision != ++tables_.revision)
@@ -100,10 +104,16 @@ void Ledger::replay_statuses(const Effects& effects) {
       if (holds(after.get(), holding)) continue;
       occupancy_.release(*holding.grant);
       std::erase(doubtful, holding.grant);
+      std::erase(booked, holding.grant);
     }
     rebook_old_room(before.get(), *after);
     for (const Holding& holding : after->grants) {
-      if (!holds(before.get(), holding) && !occupancy_.book(holding.grant)) doubtful.push_back(holding.grant);
+      if (holds(before.get(), holding)) continue;
+      if (!occupancy_.book(holding.grant)) {
+        doubtful.push_back(holding.grant);
+      } else if (plant().has_segments()) {
+        booked.push_back(holding.grant);
+      }
     }
     contention_.update(tables_, *after);
     change_store_.count(before.get(), *after);
@@ -115,6 +125,12 @@ void Ledger::replay_statuses(const Effects& effects) {
   store_changes();
   // The leader has taken these changes as far as they go.
   while (change_store_.take_touched()) continue;
+  unsettled.settle();
+  const auto is_overbooked = [&](const Hop& hop) {
+    return hop.is_paced() && occupancy_.levels().is_overbooked(hop.resource);
+  };
+  std::ranges::copy_if(booked, std::back_inserter(doubtful),
+                       [&](const GrantPtr& grant) { return std::ranges::any_of(grant->hops, is_overbooked); });
   for (const GrantPtr& grant : doubtful) {
     occupancy_.release(*grant);
     if (occupancy_.book(grant)) continue;

@@ -359,7 +359,11 @@ class Planner::Impl {
     Spec in_phase = spec;
     in_phase.release_us = options.release_us;
     // The phase is only a wish, so it is not worth a long search.
-    return try_as(in_phase, options, 8);
+    if (is_line(spec) || !options.leaves_headroom) return try_as(in_phase, options, 8);
+    // Each branch of a graph has a whole search, for which there is no time while many chains are out.
+    allow_effort(spec, options, 2);
+    const Budget budget(search_.effort(), search_.effort().left());
+    return try_as(in_phase, options);
   }
 
   // A cut cable costs no start-up if the stages can stay where they are.

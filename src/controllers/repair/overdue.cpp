@@ -1,6 +1,8 @@
-// The queue's watch over a crowd's two seconds. It keeps them on a controller that is too slow for the failure.
+// The net under the two seconds. It revokes at a fixed time, beside whatever round is under way. No chain is lost by
+// that: it takes those that have been searched in vain in their turns, and those that come back by themselves.
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/timers.h"
 #include "repair/queue.h"
@@ -10,9 +12,10 @@ namespace {
 
 using ledger::Need;
 
-// A chain of a crowd that has found no place is revoked after so long, whatever is left to try. One that has not even
-// been searched has longer, since it probably has a place, and little is left to do for it then.
-constexpr Duration kGiveUpAfter = timers::kRecheckUntil;
+// A chain that has waited for a doubt or a drain gets this long for its last try.
+constexpr Duration kLastTry = std::chrono::milliseconds(40);
+constexpr Duration kGiveUpAfter = timers::kRecheckUntil + kLastTry;
+// One that has not had its turn probably has a place, and little is left to do for it then.
 constexpr Duration kGiveUpUnsearchedAfter = timers::kPromise - std::chrono::milliseconds(250);
 // The chains whose time is up within so long are revoked in one entry.
 constexpr Duration kGiveUpTogether = std::chrono::milliseconds(20);
@@ -22,31 +25,41 @@ constexpr Duration kGiveUpTogether = std::chrono::milliseconds(20);
 // A late verdict or a new leader still leaves time for one try.
 HostTime Queue::end_of(const Entry& entry) const {
   if (!entry.out_since) return host_time(kNever);
-  return std::max({*entry.out_since + (entry.refused ? kGiveUpAfter : kGiveUpUnsearchedAfter), entry.spared_until,
-                   solving_since_.value_or(kLongAgo) + timers::kDownAfter});
+  return std::max({*entry.out_since + (entry.has_had_its_turn ? kGiveUpAfter : kGiveUpUnsearchedAfter),
+                   entry.spared_until, entry.waits_until.value_or(kLongAgo) + kLastTry,
+                   leading_since_.value_or(kLongAgo) + timers::kDownAfter});
+}
+
+void Queue::on_refused(std::span<const std::string> ids) {
+  if (round_->has_part_come_back) return;
+  for (const std::string& id : ids) {
+    const auto entry = entries_.find(id);
+    if (entry == entries_.end() || entry->second.stage != Entry::Stage::planning) continue;  // it was a loser
+    entry->second.has_had_its_turn = true;
+    gives_up_at_ = std::min(gives_up_at_, end_of(entry->second));
+  }
 }
 
 HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leading) {
   const ledger::Tables& tables = ledger.tables();
-  if (!leading || gives_up_at_ == host_time(kNever)) solving_since_.reset();
   // The ledger's time lags while its entries queue up.
-  const Duration ahead = now - host_time(tables.time_us);
-  host_ahead_ = tables.time_us < crowd_until_us_ ? std::min(host_ahead_, ahead) : ahead;
-  if (!newly_final_.empty()) note_crowd(ledger);
+  if (const Duration ahead = now - host_time(tables.time_us);
+      ahead <= host_ahead_ || now > host_ahead_at_ + timers::kPromise)
+    std::tie(host_ahead_, host_ahead_at_) = std::pair(ahead, now);
   for (const std::string& id : std::exchange(newly_final_, {})) {
     const auto entry = entries_.find(id);
-    if (entry == entries_.end() || tables.time_us >= crowd_until_us_) continue;
+    if (entry == entries_.end()) continue;
     const ChainPtr chain = ledger.find(id);
     const std::optional<Need> need = chain ? need_of(tables, *chain) : std::nullopt;
     if (!need || !need->is_last_chance() || !need->version->displacement || is_loading_unheard(tables, *need)) continue;
     // If the two seconds are over already, no controller was working, and they begin again.
     const HostTime began = host_time(need->version->displacement->began_us()) + host_ahead_;
     entry->second.out_since = now < began + timers::kPromise ? began : now;
-    entry->second.spared_until = now + 2 * kGiveUpTogether;
+    entry->second.spared_until = now + kLastTry;
     gives_up_at_ = std::min(gives_up_at_, end_of(entry->second));
   }
-  if (!leading || gives_up_at_ == host_time(kNever)) return host_time(kNever);
-  if (!solving_since_) solving_since_ = now;
+  if (!leading) return leading_since_.reset(), host_time(kNever);
+  if (!leading_since_) leading_since_ = now;
   if (now < gives_up_at_) return gives_up_at_;
   gives_up_at_ = host_time(kNever);
   for (auto& [id, entry] : entries_) {
@@ -56,42 +69,33 @@ HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leadi
   return gives_up_at_;
 }
 
-std::vector<Task> Queue::take_overdue(const ledger::Ledger& ledger, HostTime now) {
-  std::vector<Urgency> overdue;
-  for (const auto& [id, entry] : entries_) {
-    if (end_of(entry) <= now + kGiveUpTogether) overdue.push_back(entry.urgency);
+// A chain that has not had its turn is taken only if it will be readmitted, and all that are out behind it too, since
+// those would get its room meanwhile. And a few are searched as soon as they are revoked.
+ledger::Repair Queue::take_overdue(const ledger::Ledger& ledger, HostTime now) {
+  std::vector<Entry*> out;
+  std::size_t unsearched = 0;
+  for (auto& [id, entry] : entries_) {
+    if (!entry.out_since) continue;
+    out.push_back(&entry);
+    unsearched += entry.has_had_its_turn ? 0 : 1;
   }
-  std::ranges::sort(overdue);
+  std::ranges::sort(out, std::greater(), &Entry::urgency);
+  bool takes_unsearched = unsearched > sizes_.few;
   std::vector<Task> tasks;
-  for (const Urgency& urgency : overdue) {
-    const std::string& id = std::get<std::string>(urgency);
-    Entry& entry = entries_.at(id);
-    const ChainPtr chain = ledger.find(id);
+  for (Entry* entry : out) {
+    const ChainPtr chain = ledger.find(std::get<std::string>(entry->urgency));
     const std::optional<Need> need = chain ? need_of(ledger.tables(), *chain) : std::nullopt;
-    entry.spared_until = now + 2 * kGiveUpTogether;
-    if (!need || !need->is_last_chance()) continue;
-    take_from_lines(id);
-    entry.stage = Entry::Stage::planning;
+    const bool is_out = need && need->is_last_chance();
+    takes_unsearched &= !is_out || entry->has_had_its_turn || need->spec().readmit;
+    if (end_of(*entry) > now + kGiveUpTogether) continue;
+    entry->spared_until = now + kLastTry;
+    if (!is_out || !(entry->has_had_its_turn || takes_unsearched)) continue;
     tasks.push_back({chain, *need});
-    if (!entry.refused)
+    if (!std::exchange(entry->has_had_its_turn, false))
       tasks.back().why = make_refusal(Reason::search_gave_up, "so many chains failed at once that its time ran out");
   }
-  return tasks;
-}
-
-void Queue::drop_round(const ledger::Ledger& ledger) {
-  round_.reset();
-  std::vector<std::string> ids;
-  for (auto& [id, entry] : entries_) {
-    if (entry.stage != Entry::Stage::planning) continue;
-    entry.stage = Entry::Stage::due;
-    due_.insert(entry.urgency);
-    ids.push_back(id);
-  }
-  for (const std::string& id : ids) {
-    const ChainPtr chain = ledger.find(id);
-    chain ? on_change(ledger.tables(), *chain) : remove(id);
-  }
+  std::ranges::reverse(tasks);
+  return Round(ledger.tables(), std::move(tasks), {.kind = Round::Kind::give_up}).take_command();
 }
 
 }  // namespace hollowmere::repair

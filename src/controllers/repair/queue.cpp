@@ -16,16 +16,11 @@ using Result = Task::Result;
 
 // A round's command must not hold up the thread that applies it for long.
 constexpr std::size_t kLargestRound = 512;
-// A pass gives many commands. But it is begun again at each verdict, and so are all its tasks.
-constexpr std::size_t kLargestPass = 2'048;
 // For chains that are not out of service. A failure should not wait long for such a round, and it is worth explaining
 // so few revocations before they are made.
 constexpr std::size_t kSmallRound = 16;
 // Nor is it if they are large graphs, whose explanations can take a tenth of a second each.
 constexpr std::size_t kMostWeightExplained = 64;
-// A search in vain uses all its effort. In a crowd that is divided by one more for each so many chains of the round.
-constexpr std::int64_t kTasksPerHaste = 200;
-constexpr std::int64_t kMostHaste = 4;
 // Retries in vain rest for so many times as long as they took, so that a stuck drain idles on a busy plant too.
 // Rest that they have had in advance counts, so a few in a row are not held up.
 constexpr int kRestFactor = 20;
@@ -147,15 +142,14 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (need && need->version->displacement) cause = need->version->displacement->cause;
   if (cause && need->best != nullptr && uses(*tables.plant, *need->best->grant, *cause)) cause.reset();
   bool refused = false;
-  job_pool::Grants draft;
+  Entry earlier;  // of the same outage
   if (const auto known = entries_.empty() ? entries_.end() : entries_.find(chain.id()); known != entries_.end()) {
     Entry& entry = known->second;
     if (entry.stage == Entry::Stage::planning) return;  // it is looked at again when its round is over
     entry.distant_cause = cause;
     if (need && entry.need == key_of(*need, later_needs)) return;
     refused = entry.refused;
-    if (need && need->kind == Need::path && std::get<0>(entry.need) == need->version->spec_revision)
-      draft = std::move(entry.draft);
+    if (need && need->kind == Need::path && std::get<0>(entry.need) == need->version->spec_revision) earlier = entry;
     remove(chain.id());
   }
   if (!need) return void(given_.erase(chain.id()));
@@ -166,7 +160,7 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
   if (later_needs > 0) rank = std::min(rank, Class::free_room);
   if (need->has_last_resort()) {
     rank = Class::last_chance;
-  } else if (need->is_outage() && refused && need->verdict == Condition::down && draft.empty()) {
+  } else if (need->is_outage() && refused && need->verdict == Condition::down && earlier.draft.empty()) {
     rank = Class::second_try;
   }
   Entry& entry = entries_[chain.id()] = {.urgency = urgency_of(rank, chain, ledger::turn_of(need->spec())),
@@ -175,7 +169,9 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
                                          .is_out = need->kind == Need::path && need->is_outage(),
                                          .needs_since_us = tables.time_us,
                                          .refused = refused,
-                                         .draft = std::move(draft)};
+                                         .lacks_free_room = earlier.lacks_free_room,
+                                         .has_had_its_turn = earlier.has_had_its_turn,
+                                         .draft = std::move(earlier.draft)};
   if (time_passes_ && entry.is_out && need->is_final()) newly_final_.push_back(chain.id());
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
@@ -189,32 +185,42 @@ void Queue::on_freed(const ledger::Tables& tables, const GrantPtr& grant) {
   if (may_have_revoked && tables.takes_grant(*grant)) opened_.grants.push_back(grant);
 }
 
-void Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
-  if (parts.empty()) return;
+bool Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts) {
+  if (parts.empty()) return false;
   retries_start_over_ = true;
   given_.clear();
+  bool has_got_worse = false;
+  bool has_come_back = false;
   for (const PartIndex part : parts) {
-    if (!ledger.tables().health[part].takes_grants()) {
-      closed_.insert(part);
+    if (const Health& health = ledger.tables().health[part]; !health.takes_grants()) {
+      has_got_worse |= closed_.insert(part).second || health.condition == Condition::failed;
       continue;
     }
     wake_cut_off();
     if (closed_.erase(part) == 0) continue;
+    has_come_back = true;
     parked_[1].rest_until = kLongAgo;
     if (!unexplained_.empty()) opened_.parts.push_back(part);
   }
   if (round_) round_->parts_changed = true;
+  if (round_) round_->has_part_come_back |= has_come_back;
   wake_doubtful();
   std::vector<std::string> ids;
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
-  for (const auto& [id, entry] : entries_) {
+  for (auto& [id, entry] : entries_) {
     if (entry.distant_cause && changed.contains(*entry.distant_cause)) ids.push_back(id);
+    if (has_come_back) entry.lacks_free_room = entry.has_had_its_turn = false;
+    // The next pass must not give its draft's room to a chain that comes after it.
+    if (!has_got_worse || entry.draft.empty() || !parked_[0].ids.erase(id)) continue;
+    entry.stage = Entry::Stage::due;
+    due_.insert(entry.urgency);
   }
   // Later commands may have changed them.
   for (const ChainPtr& chain : ledger.resettled()) ids.push_back(chain->id());
   for (const std::string& id : ids) {
     if (const ChainPtr chain = ledger.find(id)) on_change(ledger.tables(), *chain);
   }
+  return has_got_worse;
 }
 
 void Queue::set_homecoming(bool is_on) {
@@ -242,6 +248,7 @@ bool Queue::has_due() const {
 }
 
 bool Queue::should_yield() const {
+  if (round_ && round_->only_rechecks && first_without_a_turn() != nullptr) return true;
   return round_ && round_->rank > Class::second_try &&
          (is_alarmed_ || (!due_.empty() && std::get<Class>(*due_.begin()) <= Class::second_try));
 }
@@ -253,10 +260,10 @@ bool Queue::are_chains_out(std::span<const Task> tasks) const {
 }
 
 // Of the chains that are due and have no grant that works, together with so many others.
-bool Queue::are_many(const ledger::Ledger& ledger, std::size_t others) const {
+bool Queue::are_many(const ledger::Ledger& ledger, Class last, std::size_t others) const {
   std::size_t weight = others;
   for (const Urgency& next : due_) {
-    if (weight > sizes_.few || std::get<Class>(next) > Class::carried) break;
+    if (weight > sizes_.few || std::get<Class>(next) > last) break;
     weight += weight_of(ledger.plant(), *ledger.find(std::get<std::string>(next))->spec);
   }
   return weight > sizes_.few;
@@ -267,9 +274,13 @@ bool Queue::any_awaits_a_pass() const {
                      [&](const Urgency& one) { return entries_.at(std::get<std::string>(one)).awaits_a_pass(); });
 }
 
-void Queue::note_crowd(const ledger::Ledger& ledger) {
-  const auto out = std::ranges::distance(due_.begin(), due_.lower_bound({Class::carried, INT32_MIN, 0, ""}));
-  if (std::cmp_greater(out, sizes_.crowd_above)) crowd_until_us_ = ledger.tables().time_us + micros(timers::kPromise);
+// Among many, a further search for one that has had its turn must not hold up those that have not.
+const Queue::Urgency* Queue::first_without_a_turn() const {
+  if (entries_.size() <= sizes_.few) return nullptr;
+  const auto end = due_.lower_bound({Class::second_try, INT32_MIN, 0, ""});
+  const auto found = std::find_if(
+      due_.begin(), end, [&](const Urgency& one) { return !entries_.at(std::get<std::string>(one)).has_had_its_turn; });
+  return found != end ? &*found : nullptr;
 }
 
 void Queue::rest(const std::string& id, HostTime until) {
@@ -378,53 +389,65 @@ std::vector<UntriedChain> Queue::await_untried(const ledger::Ledger& ledger, std
   return found;
 }
 
-Round::Options Queue::options_for(const ledger::Ledger& ledger, Class rank) const {
+Round::Options Queue::options_for(const ledger::Ledger& ledger, const Urgency& next) const {
+  const Class rank = std::get<Class>(next);
   const ledger::Tables& tables = ledger.tables();
-  const Entry& first = entries_.at(std::get<std::string>(*due_.begin()));
+  const Entry& first = entries_.at(std::get<std::string>(next));
   const bool is_decisive = rank == Class::last_chance || rank == Class::candidate;
   Round::Options options{.kind = is_decisive || first.refused ? Round::Kind::sifted_solve : Round::Kind::solve};
-  options.is_crowd = rank <= Class::carried && tables.time_us < crowd_until_us_;
+  const Class last_out = rank == Class::waiting_retry ? rank : Class::carried;
   // One tight place can close a trunk to all the others. The last few may have it.
-  options.leaves_headroom = rank == Class::explanation || are_many(ledger, parked_[0].ids.size());
-  // At the final verdict a crowd has the free room first, since a solve takes long for each that it places. But the
-  // highest priorities do not wait for the last pass.
-  const bool is_pass = rank == Class::last_chance
-                           ? options.is_crowd && any_awaits_a_pass() && (!had_a_pass_ || first.awaits_a_pass())
-                           : options.is_crowd || (rank <= Class::carried && are_many(ledger, 0));
+  options.leaves_headroom = rank == Class::explanation || are_many(ledger, last_out, parked_[0].ids.size());
+  // At the final verdict too the free room comes first, since a solve takes long for each chain that it places.
+  const bool is_pass =
+      rank <= last_out && are_many(ledger, last_out, 0) && (rank != Class::last_chance || any_awaits_a_pass());
+  if (is_pass || rank == Class::last_chance) {
+    options.poor = parts_where(tables, works_poorly);
+    options.has_poor_ways = std::ranges::count(tables.bad_ways, Condition::degraded, &ledger::BadWay::condition) > 0;
+  }
   if (is_pass) {
     options.kind = Round::Kind::pass;
     return options;
   }
-  if (rank == Class::last_chance) {
-    options.poor = parts_where(tables, works_poorly);
-    options.has_poor_ways = std::ranges::count(tables.bad_ways, Condition::degraded, &ledger::BadWay::condition) > 0;
-  }
   if (time_passes_ && is_decisive) options.doubted = parts_where(tables, is_in_doubt);
   if (time_passes_) options.next_drained_us = ledger.next_drained();
   const auto last_chances = std::ranges::distance(due_.begin(), due_.lower_bound({Class::first_try, INT32_MIN, 0, ""}));
-  options.explains = !options.is_crowd && explanations_left_ > 0 && std::cmp_less_equal(last_chances, kSmallRound);
+  options.explains = explanations_left_ > 0 && std::cmp_less_equal(last_chances, kSmallRound);
   options.is_homecoming = is_homecoming_ && rank == Class::retry;
   if (rank == Class::explanation) options.opened = opened_;
   return options;
 }
 
-std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now, Round::Options& options) {
+void Queue::prepare_pass(const ledger::Ledger& ledger, std::span<const Task> tasks, Round::Options& options) {
+  if (const std::vector<HitChain> hit = hit_chains(ledger, tasks); !hit.empty())
+    options.settles_up_to = ledger::priority_of(*hit.back().chain);
+  for (const std::string& id : flagged_) {
+    if (!entries_.contains(id)) options.displaced.push_back(ledger.find(id));
+  }
+  for (const auto& [id, entry] : entries_) {
+    // A search for anything but a path builds on the chain's grants.
+    const bool keeps_grants = entry.stage == Entry::Stage::planning && (!entry.is_out || std::get<4>(entry.need) > 0);
+    if ((entry.is_out || flagged_.contains(id)) && !keeps_grants) options.displaced.push_back(ledger.find(id));
+  }
+}
+
+std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, bool skips_rechecks, HostTime now,
+                                    Round::Options& options) {
   const ledger::Tables& tables = ledger.tables();
   const bool is_pass = options.kind == Round::Kind::pass;
   // Retries see the same room only if they are in one round.
-  const bool is_between_passes = options.is_crowd && !is_pass && any_awaits_a_pass();
-  const std::size_t most = is_pass                                          ? kLargestPass
+  const std::size_t most = is_pass                                          ? SIZE_MAX
                            : rank <= Class::carried || rank == Class::retry ? kLargestRound
                                                                             : kSmallRound;
   const Micros now_us = tables.time_us + (noted_us_ == tables.time_us ? micros(now - noted_at_) : 0);
   std::vector<Task> tasks;
-  for (auto next = due_.begin(); next != due_.end() && std::get<Class>(*next) == rank && tasks.size() < most;) {
+  for (auto next = due_.lower_bound({rank, INT32_MIN, 0, ""});
+       next != due_.end() && std::get<Class>(*next) == rank && tasks.size() < most;) {
     Entry& entry = entries_.at(std::get<std::string>(*next));
-    if (is_pass && rank == Class::last_chance && !entry.awaits_a_pass()) {
+    if (rank == Class::last_chance && (is_pass ? !entry.awaits_a_pass() : skips_rechecks && entry.has_had_its_turn)) {
       ++next;
       continue;
     }
-    if (is_between_passes && (entry.awaits_a_pass() || tasks.size() > sizes_.few)) break;
     const ChainPtr chain = ledger.find(std::get<std::string>(*next));
     const std::optional<Need> need = rank == Class::explanation ? std::nullopt : need_of(tables, *chain);
     // A chain that is out may have a flagged repair too. It must first be known whether it keeps that.
@@ -444,7 +467,6 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     tasks.push_back(
         {chain, need.value_or(Need{.version = &chain->committed()}), now < entry.waits_until.value_or(now)});
     tasks.back().grants = entry.draft;
-    tasks.back().lacks_free_room = entry.lacks_free_room && options.is_crowd;
     entry.stage = Entry::Stage::planning;
     next = due_.erase(next);
     if (entry.failed_checks >= kChecksToBlame && need && need->is_last_chance()) {
@@ -455,6 +477,7 @@ std::vector<Task> Queue::take_tasks(const ledger::Ledger& ledger, Class rank, Ho
     if (entry.failed_checks > 0) break;
   }
   if (rank == Class::last_chance && !is_pass && !tasks.empty()) options.hit = hit_chains(ledger, tasks);
+  if (options.kind == Round::Kind::pass && !tasks.empty()) prepare_pass(ledger, tasks, options);
   if (rank == Class::escape || rank == Class::protection) options.untried = await_untried(ledger, tasks, now);
   if (!options.untried.empty()) options.kind = Round::Kind::sifted_solve;
   return tasks;
@@ -470,24 +493,22 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
   }
   rest_escapes_beyond_budget(ledger, now);
   wake_parked(tables, now);
-  note_crowd(ledger);
-  Class rank = Class::last_chance;
-  Round::Options options{.kind = Round::Kind::give_up, .is_crowd = true};
-  std::vector<Task> tasks = now >= gives_up_at_ ? take_overdue(ledger, now) : std::vector<Task>();
-  if (tasks.empty()) {
-    if (!has_due()) return nullptr;
-    rank = std::get<Class>(*due_.begin());
-    options = options_for(ledger, rank);
-    tasks = take_tasks(ledger, rank, now, options);
-  }
+  if (!has_due()) return nullptr;
+  const Urgency* waiting = first_without_a_turn();
+  const Urgency& next = waiting != nullptr ? *waiting : *due_.begin();
+  const Class rank = std::get<Class>(next);
+  Round::Options options = options_for(ledger, next);
+  std::vector<Task> tasks = take_tasks(ledger, rank, waiting != nullptr, now, options);
   const auto weigh = [&](const Task& task) { return weight_of(ledger.plant(), task.need.spec()); };
-  options.explains = options.explains && std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(),
-                                                               weigh) <= kMostWeightExplained;
-  if (options.is_crowd && time_passes_)
-    options.effort_divisor = std::clamp<std::int64_t>(std::ssize(tasks) / kTasksPerHaste, 1, kMostHaste);
+  options.explains =
+      options.explains &&
+      options.hit.size() + std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh) <=
+          kMostWeightExplained;
+  options.spares_the_hit = options.hit.size() > sizes_.few;
   options.are_chains_out = are_chains_out(tasks);
-  had_a_pass_ = options.kind == Round::Kind::pass;
   round_ = {rank, now, counts_of(tables), tables.revision, false, options.is_homecoming};
+  round_->only_rechecks =
+      std::ranges::all_of(tasks, [&](const Task& task) { return entries_.at(task.chain->id()).has_had_its_turn; });
   return std::make_shared<Round>(tables, std::move(tasks), std::move(options));
 }
 
@@ -549,10 +570,13 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     const ChainPtr chain = ledger.find(id);
     Entry& entry = entries_.at(id);
     if (task.result != Result::untried) entry.failed_checks = 0;
-    entry.lacks_free_room &= task.result == Result::untried;
     const bool is_draft = task.result == Result::placed && task.is_ahead && chain && !has_its_grants(task, *chain);
-    if (task.result != Result::untried) entry.draft = is_draft ? task.grants : job_pool::Grants();
     const bool refused = task.result == Result::no_room || task.result == Result::cut_off;
+    // A search in the present room says nothing against a place that was planned ahead.
+    if (task.result != Result::untried && (round.is_pass() || !refused || task.need.is_final()))
+      entry.draft = is_draft ? task.grants : job_pool::Grants();
+    if (task.result == Result::placed) entry.lacks_free_room = entry.has_had_its_turn = false;
+    entry.lacks_free_room |= refused && round.is_pass();
     const bool was_held = task.result == Result::placed && (waits || was_in_vain);
     // It ends the need one way or the other.
     const bool is_decisive = task.need.is_last_chance() || (task.promotes && task.need.is_final()) ||
@@ -564,7 +588,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       entry = {.urgency = entry.urgency};  // whatever it needs now is a new need
     } else if (task.result == Result::in_doubt && !started.parts_changed) {
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
-    } else if (!task.only_explains() && !is_decisive && (refused || was_held || is_draft)) {
+    } else if (!task.only_explains() && !is_decisive && (refused || was_held || (is_draft && !started.parts_changed))) {
       park(task, started);
     } else if (was_held || (refused && was_in_vain && !goes_to_the_solve)) {
       rest(id, now + kRestInVain);
@@ -572,7 +596,6 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
       // It was not tried, or it lost a race.
       entry.stage = Entry::Stage::due;
       entry.refused |= refused;
-      entry.lacks_free_room |= goes_to_the_solve;
       due_.insert(entry.urgency);
     }
     gives_up_at_ = std::min(gives_up_at_, end_of(entry));

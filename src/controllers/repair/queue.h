@@ -36,7 +36,8 @@ class Queue {
   // The room that it frees was not there for the chains that were revoked before.
   void on_freed(const ledger::Tables& tables, const GrantPtr& grant);
   // Their health or mode has changed, which can change a chain's need though its status stays the same.
-  void on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
+  // True if a pass under way should begin again, since its places may be lost or others may come before its chains.
+  bool on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts);
   // The ledger's time stands still while nothing is logged. This tells the queue at which time of the host it was so.
   void note_time(const ledger::Tables& tables, HostTime now) {
     if (std::exchange(noted_us_, tables.time_us) != tables.time_us) noted_at_ = now;
@@ -53,16 +54,18 @@ class Queue {
   // Whether a chain that is out of service is waiting for a round of less urgent ones to end.
   [[nodiscard]] bool should_yield() const;
 
-  // When the next chain of a crowd runs out of time. The round under way must end then, and the next one revokes
-  // all such chains. Call it after each change of the ledger.
+  // The net (overdue.cpp) works beside the rounds. This gives the time at which it next takes a chain. Call it after
+  // each change of the ledger.
   HostTime keep_time(const ledger::Ledger& ledger, HostTime now, bool leading);
+  // Revokes the chains whose time is up.
+  [[nodiscard]] ledger::Repair take_overdue(const ledger::Ledger& ledger, HostTime now);
+  // From Round::take_refused() of the round under way.
+  void on_refused(std::span<const std::string> ids);
 
   // Null if nothing is due.
   [[nodiscard]] std::shared_ptr<Round> next_round(const ledger::Ledger& ledger, HostTime now);
   // The round's commands have been applied, or never will be. `waits` is from their outcomes.
   void on_round(const ledger::Ledger& ledger, const Round& round, bool waits, HostTime now);
-  // In place of on_round(), for a round that threads may still be working on. Its chains are due again.
-  void drop_round(const ledger::Ledger& ledger);
   // After on_round(), if a check has failed while the round was planned. Its chains are tried again one by one. One
   // that fails alone rests, or is revoked if this was its last chance.
   void on_failed_check(const Round& round, HostTime now);
@@ -97,11 +100,12 @@ class Queue {
     Micros needs_since_us = 0;               // in plant time, which followers note too
     Stage stage = Stage::due;
     bool refused = false;                 // at an earlier try
-    bool lacks_free_room = false;         // by a pass at its final verdict
+    bool lacks_free_room = false;         // by a pass
+    bool has_had_its_turn = false;        // in vain, with all that it has a right to
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
-    std::optional<HostTime> out_since;    // if it is one of a crowd, and on its last chance
+    std::optional<HostTime> out_since;    // if it is out, and on its last chance
     HostTime spared_until = kLongAgo;     // however long it has been out
-    job_pool::Grants draft;               // planned ahead, for when its path is down
+    job_pool::Grants draft;               // planned ahead, for a later verdict
     int failed_checks = 0;                // in its rounds, since one of them was planned to its end
 
     [[nodiscard]] bool awaits_a_pass() const { return is_out && !lacks_free_room; }
@@ -129,20 +133,21 @@ class Queue {
   void rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now);
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
-  [[nodiscard]] bool are_many(const ledger::Ledger& ledger, std::size_t others) const;
+  [[nodiscard]] bool are_many(const ledger::Ledger& ledger, Class last, std::size_t others) const;
   [[nodiscard]] bool any_awaits_a_pass() const;
+  // The first chain that is out and has not had its turn, if one is due.
+  [[nodiscard]] const Urgency* first_without_a_turn() const;
   [[nodiscard]] HostTime end_of(const Entry& entry) const;
-  void note_crowd(const ledger::Ledger& ledger);
-  [[nodiscard]] Round::Options options_for(const ledger::Ledger& ledger, Class rank) const;
-  [[nodiscard]] std::vector<Task> take_overdue(const ledger::Ledger& ledger, HostTime now);
+  [[nodiscard]] Round::Options options_for(const ledger::Ledger& ledger, const Urgency& next) const;
+  void prepare_pass(const ledger::Ledger& ledger, std::span<const Task> tasks, Round::Options& options);
   void wake_doubtful();
   void wake_cut_off();
   void wake_parked(const ledger::Tables& tables, HostTime now);
   [[nodiscard]] std::vector<HitChain> hit_chains(const ledger::Ledger& ledger, std::span<const Task> tasks);
   [[nodiscard]] std::vector<UntriedChain> await_untried(const ledger::Ledger& ledger, std::span<const Task> tasks,
                                                         HostTime now);
-  [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, HostTime now,
-                                             Round::Options& options);
+  [[nodiscard]] std::vector<Task> take_tasks(const ledger::Ledger& ledger, Class rank, bool skips_rechecks,
+                                             HostTime now, Round::Options& options);
 
   absl::flat_hash_map<std::string, Entry> entries_;
   absl::btree_set<Urgency> due_;
@@ -170,14 +175,15 @@ class Queue {
     Revision revision = 0;
     bool parts_changed = false;
     bool was_homecoming = false;
+    bool only_rechecks = false;  // all its chains have had their turns
+    bool has_part_come_back = false;
   };
   std::optional<Started> round_;
-  Micros crowd_until_us_ = 0;                 // the two seconds of the last crowd
-  std::vector<std::string> newly_final_;      // those that are out on their last chance, and have no `out_since`
-  std::optional<HostTime> solving_since_;     // when it first led while some had one
+  std::vector<std::string> newly_final_;  // those that are out on their last chance, and have no `out_since`
+  std::optional<HostTime> leading_since_;
   HostTime gives_up_at_ = host_time(kNever);  // no later than the end of any entry
-  Duration host_ahead_{};                     // of the ledger's time, at the least in those two seconds
-  bool had_a_pass_ = false;                   // in the last round
+  Duration host_ahead_{};                     // of the ledger's time, at the least of late
+  HostTime host_ahead_at_ = kLongAgo;
   bool is_homecoming_ = false;
   bool is_alarmed_ = false;
   bool retries_start_over_ = false;  // a part has changed, so those that have had their turn come first again

@@ -22,11 +22,16 @@ namespace {
 using ledger::Need;
 using Result = Task::Result;
 
-// A further thread is worth its share of the booking for so many of a crowd.
+// A further thread is worth its share of the booking for so many chains of a pass.
 constexpr std::size_t kTasksForAThread = 16;
 constexpr std::string_view kNoOtherPlace = ", and there is no other place";
 // Afterwards the plant says little of what a chain lacked when it was revoked.
 constexpr Micros kExplainWithin = 60 * kSecond;
+
+struct Hints {
+  bool leaves_headroom = false;
+  GrantPtr near;
+};
 
 planner::PlanOptions options_for(const ledger::Tables& tables, const Chain& chain, const Need& need, bool explain) {
   planner::PlanOptions options{.may_lack = ends_to_spare(tables, need), .explain = explain};
@@ -93,7 +98,8 @@ planner::Plan plan_escape(const ledger::Tables& tables, planner::Planner& planne
 
 // Sets `twin` if the grants are to stand beside the chain's best one.
 planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain,
-                            const Need& need, bool explain, GrantId& twin, const Round::Options& round) {
+                            const Need& need, bool explain, GrantId& twin, const Round::Options& round,
+                            const Hints& hints) {
   twin = 0;
   if (need.kind == Need::readmission) {
     if (const RefusalPtr why = ledger::drained_host_of(tables, need.spec())) return *why;
@@ -105,10 +111,10 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
   if (GrantPtr home = way_home(tables, planner, chain, need)) return job_pool::Grants{std::move(home)};
   const Spec& spec = need.spec();
   planner::PlanOptions options = options_for(tables, chain, need, explain);
-  options.leaves_headroom = round.leaves_headroom;
-  options.effort_divisor = explain ? 1 : round.effort_divisor;
+  options.leaves_headroom = hints.leaves_headroom;
+  options.near = hints.near;
   // What is left of a lost graph seldom helps, and trying that first doubles the search.
-  if (options.effort_divisor > 1 && options.is_out) options.mends = nullptr;
+  if (round.kind == Round::Kind::pass && options.is_out) options.mends = nullptr;
   // A graph has an outage's rights for its sink, but not for its protection.
   options.alone |= need.has_lost_a_sink && round.are_chains_out;
   if (need.mends_a_graph()) {
@@ -150,8 +156,8 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
 // An open edit may be aborted, so the chain's new place has to prove the old spec too. Only a chain that is losing
 // frames takes one that does not.
 planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, const Chain& chain, const Need& need,
-                       bool explain, GrantId& twin, const Round::Options& round) {
-  planner::Plan plan = plan_for_spec(tables, planner, chain, need, explain, twin, round);
+                       bool explain, GrantId& twin, const Round::Options& round, const Hints& hints) {
+  planner::Plan plan = plan_for_spec(tables, planner, chain, need, explain, twin, round, hints);
   const Candidate* edit = chain.immediate();
   if (edit == nullptr || !edit->previous || need.version != &chain.committed() || twin != 0) return plan;
   const auto proves = [&](const planner::Plan& one, const Spec& spec, bool with_fallbacks) {
@@ -168,7 +174,7 @@ planner::Plan plan_for(const ledger::Tables& tables, planner::Planner& planner, 
   unedited.spec = std::make_shared<const Spec>(std::move(old));
   Need old_need = need;
   old_need.version = &unedited;
-  planner::Plan stricter = plan_for_spec(tables, planner, chain, old_need, false, twin, round);
+  planner::Plan stricter = plan_for_spec(tables, planner, chain, old_need, false, twin, round, hints);
   if (twin == 0 && proves(stricter, need.spec(), true)) return stricter;
   twin = 0;
   const bool regains_an_end =
@@ -283,7 +289,7 @@ RefusalPtr explain(const ledger::Tables& tables, planner::Planner& planner, cons
     if (gives_up(tables, need, holding, need.is_last_chance())) trial.release(holding.grant);
   }
   GrantId twin = 0;
-  planner::Plan plan = plan_for(tables, planner, chain, need, true, twin, round);
+  planner::Plan plan = plan_for(tables, planner, chain, need, true, twin, round, {round.leaves_headroom});
   Refusal* refusal = std::get_if<Refusal>(&plan);
   return refusal != nullptr ? std::make_shared<const Refusal>(std::move(*refusal)) : nullptr;
 }
@@ -292,9 +298,11 @@ Round::Round(const ledger::Tables& tables, std::vector<Task> tasks, Options opti
     : tasks_(std::move(tasks)),
       options_(std::move(options)),
       time_us_(tables.time_us),
-      command_{.plant_version = tables.plant_version, .basis = options_.is_crowd ? ledger::kAnyBasis : tables.reliefs} {
+      command_{.plant_version = tables.plant_version,
+               .basis = options_.kind == Kind::give_up ? ledger::kAnyBasis : tables.reliefs} {
   for (Task& task : tasks_) {
     if (task.may_exchange()) exchangeable_.push_back(task.need.best->grant);
+    if (is_pass()) priorities_.push_back(task.need.spec().priority);
     if (options_.kind != Kind::give_up) continue;
     task.result = Result::no_room;
     write_item(tables, task);
@@ -335,6 +343,26 @@ ledger::Repair Round::take_command(std::size_t most) {
   return taken;
 }
 
+std::vector<std::string> Round::take_refused() {
+  const std::scoped_lock lock(writing_);
+  return std::exchange(refused_, {});
+}
+
+void Round::forget(const ledger::Repair& revocations) {
+  const std::scoped_lock lock(writing_);
+  for (const ledger::Repair::Item& item : revocations.items) forgotten_.insert(item.id);
+}
+
+bool Round::is_forgotten(const Task& task) {
+  const std::scoped_lock lock(writing_);
+  return forgotten_.contains(task.chain->id());
+}
+
+void Round::note_refused(const Task& task) {
+  const std::scoped_lock lock(writing_);
+  refused_.push_back(task.chain->id());
+}
+
 std::span<const HitChain> Round::hit_behind(const Task& task) const {
   return {std::ranges::upper_bound(options_.hit, task.turn(), {}, &HitChain::turn), options_.hit.end()};
 }
@@ -368,13 +396,13 @@ void Round::set_last_resorts_open(job_pool::Workspace& workspace, std::span<cons
   workspace.planner.set_closed_ways(closed);
 }
 
-void Round::give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+void Round::give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means) const {
   task.replaces.clear();
   for (const Holding& holding : task.need.version->grants) {
     const bool goes_when_down = means == Means::as_if_down && &holding == task.need.best;
-    if (!goes_when_down && !gives_up(tables, task.need, holding, means == Means::last_resort)) continue;
+    if (!goes_when_down && !gives_up(tables, task.need, holding, means >= Means::last_resort)) continue;
     // A pass may have released it in advance.
-    if (!goes_when_down || trial.planner().is_booked(*holding.grant)) trial.release(holding.grant);
+    if (!is_pass() || trial.planner().is_booked(*holding.grant)) trial.release(holding.grant);
     task.replaces.push_back(holding.id);
   }
 }
@@ -385,16 +413,16 @@ bool Round::meets_suspect(planner::Planner& planner, const Task& task) {
 }
 
 // Releases what the chain gives up, and books its draft. If that is missing or does not fit, the trial is as before.
-bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) {
+bool Round::keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) const {
   if (task.grants.empty()) return false;
   const std::size_t before = trial.mark();
   give_up_own(tables, trial, task, means);
   const auto is_closed = [&](PartIndex part) {
-    return !is_open_to(tables, task.need, part, means == Means::last_resort);
+    return !is_open_to(tables, task.need, part, means >= Means::last_resort);
   };
   const auto fits = [&](const GrantPtr& grant) {
     return !any_part(*tables.plant, *grant, is_closed) &&
-           !takes_a_closed_way(tables, task.need, *grant, means == Means::last_resort) &&
+           !takes_a_closed_way(tables, task.need, *grant, means >= Means::last_resort) &&
            tables.programs->can_run(*grant) && trial.book(grant);
   };
   if (std::ranges::all_of(task.grants, fits)) return true;
@@ -420,10 +448,11 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
     std::optional<WithoutDegraded> without_degraded;
     if (options_.has_poor_paths() && !may_take_degraded(tables, task.need))
       without_degraded.emplace(tables, trial.planner(), options_.poor);
-    planner::Plan found = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_);
+    const Hints hints{options_.leaves_headroom || (means == Means::repairs && options_.spares_the_hit), task.near};
+    planner::Plan found = plan_for(tables, trial.planner(), *task.chain, task.need, false, task.twin, options_, hints);
     if (!is_line(task.need.spec())) {
       planner::PlanOptions options = options_for(tables, *task.chain, task.need, false);
-      options.leaves_headroom = options_.leaves_headroom;
+      options.leaves_headroom = hints.leaves_headroom;
       split_plant_.improve(tables, trial.planner(), task.need, std::move(options), found);
     }
     return found;
@@ -437,7 +466,7 @@ bool Round::place(const ledger::Tables& tables, Trial& trial, Task& task, Means 
     const auto next = own != later.end() ? own + 1 : later.begin();
     if (next == later.end()) return false;
     Task other{task.chain, *next};
-    if (!place(tables, trial, other, means)) return false;
+    if (!place(tables, trial, other, means == Means::as_if_down ? Means::usual : means)) return false;
     task = std::move(other);
     return true;
   }
@@ -458,43 +487,46 @@ bool Round::leave_out_if_cut_off(const ledger::Tables& tables, Task& task) const
   return true;
 }
 
-// A chain on its last chance is drafted with all that it may use or wait for, so that one search settles a "no".
+// A chain on its last chance is drafted with all that it may use or wait for: first without the repairs behind it,
+// and then with their room too.
 bool Round::sift(job_pool::Workspace& workspace, std::span<const PartIndex> opened) {
+  const auto is_wanted = [&](const Task& task) { return !workspace.progress.abandoned && !is_forgotten(task); };
   set_last_resorts_open(workspace, opened, true);
-  // The repairs are released from the last, so that those which an earlier task may take are the only ones to come
-  // back.
-  Trial without_repairs(workspace.planner);
-  std::vector<std::size_t> marks{0};  // of that trial, by the number of hit chains that it lacks
-  std::vector<Task*> in_free_room;
+  std::vector<Task*> refused;
   std::size_t taken = 0;
   for (Task* task = begin_task(); task != nullptr; task = begin_task()) {
     ++taken;
-    if (workspace.progress.abandoned || leave_out_if_cut_off(*workspace.view, *task)) continue;
-    const std::span<const HitChain> behind = hit_behind(*task);
-    marks.resize(std::min(marks.size(), behind.size() + 1));
-    for (without_repairs.undo_to(marks.back()); marks.size() <= behind.size();) {
-      const HitChain& hit = behind[behind.size() - marks.size()];
-      for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
-      marks.push_back(without_repairs.mark());
+    if (!is_wanted(*task) || leave_out_if_cut_off(*workspace.view, *task)) continue;
+    draft(workspace, *task, task->need.has_last_resort() ? Means::last_resort : Means::usual);
+    if (task->result == Result::no_room) refused.push_back(task);
+  }
+  // From the last, so that each repair is released once.
+  Trial without_repairs(workspace.planner);
+  std::size_t released = 0;
+  std::ranges::stable_sort(refused, std::greater(), &Task::turn);
+  for (Task* task : refused) {
+    if (!is_wanted(*task)) continue;
+    if (const std::span<const HitChain> behind = hit_behind(*task); !behind.empty()) {
+      for (const HitChain& hit : behind.first(behind.size() - released)) {
+        for (const GrantId repair : hit.repairs) without_repairs.release(hit.grant(repair));
+      }
+      released = behind.size();
+      task->lacks_free_room = true;
+      draft(workspace, *task, task->need.has_last_resort() ? Means::repairs : Means::usual);
     }
-    draft(workspace, *task);
-    // The search is a heuristic. It can fail with the room of others' repairs, and succeed without.
-    if (!behind.empty() && task->result == Result::no_room && !task->lacks_free_room) in_free_room.push_back(task);
+    if (task->result == Result::no_room && task->need.is_last_chance() && is_wanted(*task)) note_refused(*task);
   }
   without_repairs.undo_to(0);
-  for (Task* task : in_free_room) draft(workspace, *task);
   set_last_resorts_open(workspace, opened, false);
   return end_tasks(taken);
 }
 
-void Round::draft(job_pool::Workspace& workspace, Task& task) {
+void Round::draft(job_pool::Workspace& workspace, Task& task, Means means) {
   Trial trial(workspace.planner);
   if (waits_for_home(workspace, task)) {
     task.result = Result::no_room;
-  } else if (place(*workspace.view, trial, task, task.need.has_last_resort() ? Means::last_resort : Means::usual)) {
-    task.result = Result::placed;
   } else {
-    task.result = refusal_of(workspace, task);
+    task.result = place(*workspace.view, trial, task, means) ? Result::placed : refusal_of(workspace, task);
   }
 }
 
@@ -520,7 +552,8 @@ void Round::discard() {
 
 // The search for the reason may come upon a place, now that the others have theirs.
 void Round::explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task) {
-  if (!options_.explains || task.result != Result::no_room || task.only_explains() || !task.need.is_last_chance())
+  if (!options_.explains || task.result != Result::no_room || is_forgotten(task) || task.only_explains() ||
+      !task.need.is_last_chance())
     return;
   task.why = explain(*workspace.view, workspace.planner, *task.chain, task.need, options_);
   if (!task.why && place(*workspace.view, trial, task, Means::last_resort)) task.result = Result::placed;
@@ -534,6 +567,8 @@ void Round::explain_revoked(job_pool::Workspace& workspace, Task& task) const {
 
 void Round::write_item(const ledger::Tables& tables, Task& task) {
   task.awaits_drains = options_.next_drained_us && awaits_drains(task.need, time_us_, *options_.next_drained_us);
+  if ((task.result == Result::no_room || task.result == Result::cut_off) && task.need.is_last_chance() && !is_pass())
+    note_refused(task);
   if (task.result == Result::no_room && task.awaits_drains) task.result = Result::in_doubt;
   const bool spares_reserve = task.need.kind >= Need::escape && task.need.fallback != nullptr && task.may_wait;
   if (task.result == Result::no_room && spares_reserve) task.result = Result::in_doubt;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <mutex>
@@ -37,11 +39,12 @@ struct Task {
 
   Result result = Result::untried;
   job_pool::Grants grants;  // until it has been tried, a draft that is kept if it still fits
+  GrantPtr near;            // a place that it has lost in a race
   GrantId twin = 0;
   std::vector<GrantId> replaces;
   std::vector<ledger::Repair::Loser> preempts;
   bool awaits_drains = false;    // it is `in_doubt` for grants that are about to be freed
-  bool lacks_free_room = false;  // a pass has shown that, so the solve goes straight to its last resort
+  bool lacks_free_room = false;  // the sift has shown that, so the solve goes straight to its last resort
   bool is_ahead = false;         // its grants may fit only after a later verdict
   bool promotes = false;         // failing the grants, its fallback becomes its grant
   RefusalPtr why;                // it has no place, if that is known
@@ -85,17 +88,16 @@ class Round {
     pass,
     solve,
     sifted_solve,
-    give_up,  // nothing is searched, and each task has no place
+    give_up,  // nothing is searched, and each task has no place, whatever room opens
   };
 
   struct Options {
     Kind kind = Kind::solve;
-    bool is_crowd = false;            // see Sizes
-    std::int64_t effort_divisor = 1;  // these two as in planner::PlanOptions
-    bool leaves_headroom = false;
-    bool explains = false;        // a chain without room gets the numbers, at the cost of several more searches
-    bool are_chains_out = false;  // some have no path at all, in this round or not
-    bool is_homecoming = false;   // see Queue::set_homecoming
+    bool leaves_headroom = false;  // as in planner::PlanOptions
+    bool spares_the_hit = false;   // they are many, so a chain leaves them headroom if it takes their room
+    bool explains = false;         // a chain without room gets the numbers, at the cost of several more searches
+    bool are_chains_out = false;   // some have no path at all, in this round or not
+    bool is_homecoming = false;    // see Queue::set_homecoming
     // What a chain may use rather than be revoked, apart from its own grants.
     std::vector<HitChain> hit;              // by their turns
     std::vector<PartIndex> poor;            // held or degraded
@@ -104,6 +106,10 @@ class Round {
     std::optional<Micros> next_drained_us;  // if a chain may wait for grants that are about to be freed
     Opened opened;                          // it is left out of their explanations
     std::vector<UntriedChain> untried;      // by their turns; lower priorities leave them room
+    // For a pass. These other chains are out or have just been repaired, and may still hold their old room.
+    std::vector<ChainPtr> displaced;
+    // A higher priority may yet find a place among the earlier repairs.
+    int settles_up_to = INT32_MAX;
 
     [[nodiscard]] bool has_poor_paths() const { return !poor.empty() || has_poor_ways; }
   };
@@ -114,15 +120,19 @@ class Round {
   [[nodiscard]] std::size_t width() const;
   // Several threads may call it at once. True for the call that completes the plan, which need not be the last to end.
   bool plan(job_pool::Workspace& workspace);
-  // It ends as soon as it has been worth starting. What has been planned by then stands, and the rest stays untried.
+  // A pass ends as soon as it has been worth starting. What has been planned by then stands, and the rest stays
+  // untried.
   void wind_up() { is_winding_up_ = true; }
   // The items that have not been taken yet: of a pass at any time and up to `most`, of others all once it is planned.
   [[nodiscard]] ledger::Repair take_command(std::size_t most = SIZE_MAX);
+  // The chains that have since been searched in vain with all the room that their turns give them a right to.
+  [[nodiscard]] std::vector<std::string> take_refused();
+  // The net has revoked those, so they need no further search.
+  void forget(const ledger::Repair& revocations);
   // Instead of the steps that are left: nothing has been tried.
   void discard();
 
   [[nodiscard]] const std::vector<Task>& tasks() const { return tasks_; }
-  [[nodiscard]] bool is_for_a_crowd() const { return options_.is_crowd; }
   [[nodiscard]] bool is_pass() const { return options_.kind == Kind::pass; }
   [[nodiscard]] bool keeps_room() const { return !options_.untried.empty(); }
 
@@ -131,6 +141,12 @@ class Round {
     usual,
     as_if_down,  // also the room of its own grant, which is only suspect
     last_resort,
+    repairs,  // the same, with those of the hit chains released
+  };
+
+  struct Listed {
+    job_pool::Booking booking;
+    bool is_ahead = false;  // it releases old room before the ledger does
   };
 
   class Pass;
@@ -148,9 +164,9 @@ class Round {
   void set_last_resorts_open(job_pool::Workspace& workspace, std::span<const PartIndex> parts, bool open) const;
   bool leave_out_if_cut_off(const ledger::Tables& tables, Task& task) const;
   bool sift(job_pool::Workspace& workspace, std::span<const PartIndex> opened);
-  void draft(job_pool::Workspace& workspace, Task& task);
-  static void give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
-  static bool keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
+  void draft(job_pool::Workspace& workspace, Task& task, Means means);
+  void give_up_own(const ledger::Tables& tables, Trial& trial, Task& task, Means means) const;
+  bool keep_draft(const ledger::Tables& tables, Trial& trial, Task& task, Means means) const;
   static bool meets_suspect(planner::Planner& planner, const Task& task);
   bool place(const ledger::Tables& tables, Trial& trial, Task& task, Means means);
   // After a search in vain.
@@ -164,23 +180,30 @@ class Round {
   void explain_or_place(job_pool::Workspace& workspace, Trial& trial, Task& task);
   void explain_revoked(job_pool::Workspace& workspace, Task& task) const;
   void write_item(const ledger::Tables& tables, Task& task);
+  void note_refused(const Task& task);
+  [[nodiscard]] bool is_forgotten(const Task& task);
 
   std::vector<Task> tasks_;
   Options options_;
   std::atomic<std::size_t> begun_ = 0;  // tasks
   std::atomic<std::size_t> ended_ = 0;
   std::atomic<bool> is_winding_up_ = false;
-  std::atomic<bool> is_ahead_ = false;     // a pass now plans as if the suspect paths were down
-  job_pool::Grants exchangeable_;          // of the tasks
-  std::mutex booking_;                     // guards the next
-  std::vector<job_pool::Booking> booked_;  // what the tasks of a pass have booked and released so far
+  job_pool::Grants exchangeable_;  // of the tasks
+  std::vector<int> priorities_;    // likewise
+  std::mutex listing_;             // guards the next two
+  std::vector<Listed> listed_;     // what a pass has booked and released so far
+  std::ptrdiff_t passed_ = 0;      // tasks
+  std::condition_variable has_passed_;
+  std::once_flag gone_ahead_;
   std::once_flag surveyed_;
   std::optional<Connectivity> connectivity_;
   SplitPlant split_plant_;
   std::deque<Task> losers_;
   Micros time_us_;      // of the ledger, when the round was made
-  std::mutex writing_;  // guards the next
+  std::mutex writing_;  // guards the next three
   ledger::Repair command_;
+  std::vector<std::string> refused_;
+  absl::flat_hash_set<std::string> forgotten_;
 };
 
 // Whether it has just been revoked, with no word of what was short. The status tells, so any leader can see to it.

@@ -11,10 +11,6 @@ namespace {
 // While a pass goes on, its places are proposed so often, and so many entries may be on their way.
 constexpr Duration kProposeEvery = std::chrono::milliseconds(4);
 constexpr std::size_t kMostEntries = 3;
-// A crowd's solve is on one thread, and gives nothing until it ends. So it leaves the rest to a pass after so long.
-constexpr Duration kLongestSolve = std::chrono::milliseconds(80);
-// When chains have run out of time, their revocation waits no longer than this for the round under way.
-constexpr Duration kWindUpWithin = std::chrono::milliseconds(40);
 
 }  // namespace
 
@@ -36,7 +32,7 @@ void Service::on_change(const ledger::Ledger& ledger, const ledger::StatusChange
 
 void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>& parts, HostTime now) {
   queue_.note_time(ledger.tables(), now);
-  queue_.on_parts(ledger, parts);
+  if (queue_.on_parts(ledger, parts) && run_) run_->round->wind_up();
   for (const PartIndex part : parts) {
     if (!is_link_part(part) || !is_silent(ledger.tables().health[part].condition)) continue;
     if (reported_.empty()) first_report_ = now;
@@ -44,8 +40,6 @@ void Service::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex
     reported_.push_back(index_of_part(part));
     if (run_ && run_->is_early) run_->progress->abandoned = true;
   }
-  // Its chains may have more to choose from now, or others may come before them.
-  if (run_ && run_->round->is_pass() && !parts.empty()) run_->round->wind_up();
 }
 
 // A dead node's links are reported one by one. Planning for all its chains together gives the higher priorities the
@@ -70,29 +64,22 @@ void Service::work(const ledger::Ledger& ledger, HostTime now, bool leading) {
     reported_.clear();
     if (run_) run_->is_early = false;
   }
-  const HostTime gives_up_at = queue_.keep_time(ledger, now, leading);
   if (run_ && (!leading || queue_.should_yield())) run_->progress->abandoned = true;
-  if (run_ && run_->round->is_for_a_crowd() && !run_->round->is_pass() && now >= run_->began + kLongestSolve)
-    run_->round->wind_up();
   if (run_) advance(ledger, now);
-  end_for_the_overdue(ledger, gives_up_at, now);
-  while (!run_ && leading) {
-    queue_.keep_time(ledger, now, leading);
+  if (now >= queue_.keep_time(ledger, now, leading) && net_.expired()) revoke_overdue(ledger, now);
+  while (!run_ && leading && net_.expired()) {
     const std::shared_ptr<Round> round = queue_.next_round(ledger, now);
     if (!round) break;
     start(round);
-    run_->began = now;
     advance(ledger, now);
   }
-  next_due_ = leading ? queue_.next_due(ledger.tables()) : std::nullopt;
+  next_due_ = leading && net_.expired() ? queue_.next_due(ledger.tables()) : std::nullopt;
   const auto wake_at = [&](HostTime time) {
     if (time > now) next_due_ = std::min(next_due_.value_or(time), time);
   };
-  if (const HostTime at = queue_.keep_time(ledger, now, leading); at != host_time(kNever))
-    wake_at(at > now ? at : at + kWindUpWithin);
+  if (const HostTime at = queue_.keep_time(ledger, now, leading); at != host_time(kNever)) wake_at(at);
   if (run_ && run_->is_early) wake_at(gathered);
-  if (run_ && (run_->round->is_pass() || run_->round->is_for_a_crowd()) && !run_->is_planned)
-    wake_at(now + kProposeEvery);
+  if (run_ && run_->round->is_pass() && !run_->is_planned) wake_at(now + kProposeEvery);
 }
 
 void Service::start(const std::shared_ptr<Round>& round) {
@@ -120,17 +107,19 @@ void Service::start(const std::shared_ptr<Round>& round) {
   }
 }
 
-// The round's entries are ahead of the revocations in the log, and the ledger revokes no chain that has got a place.
-void Service::end_for_the_overdue(const ledger::Ledger& ledger, HostTime due_at, HostTime now) {
-  if (!run_ || now < due_at) return;
-  run_->round->wind_up();
-  if (now < due_at + kWindUpWithin || run_->is_proposed) return;
-  std::exchange(run_, nullptr)->progress->abandoned = true;
-  queue_.drop_round(ledger);
+// The ledger revokes no chain that has got a place meanwhile.
+void Service::revoke_overdue(const ledger::Ledger& ledger, HostTime now) {
+  ledger::Repair repair = queue_.take_overdue(ledger, now);
+  if (repair.items.empty()) return;
+  if (run_) run_->round->forget(repair);
+  const auto on_its_way = std::make_shared<bool>();
+  net_ = on_its_way;
+  log_.propose({std::move(repair)}, [on_its_way](const ledger::CommitResult& /*result*/) {});
 }
 
 void Service::advance(const ledger::Ledger& ledger, HostTime now) {
   const bool is_abandoned = run_->progress->abandoned && !run_->is_proposed;
+  queue_.on_refused(run_->round->take_refused());
   if (!is_abandoned && !run_->is_early) propose_what_is_ready(now);
   if (run_->entries > 0 || (is_abandoned ? run_->jobs > 0 : !run_->is_proposed)) return;
   const std::shared_ptr<Run> run = std::exchange(run_, nullptr);

@@ -42,7 +42,6 @@ class Service {
     std::size_t entries = 0;   // on their way into the log
     bool is_planned = false;   // though a thread that came too late for it may not have ended its job
     bool is_proposed = false;  // all of it
-    HostTime began;
     HostTime proposed_at = kLongAgo;
     bool waits = false;
     // Reports are still gathering. It is planned in case no more come, and is proposed only once that is clear.
@@ -52,7 +51,7 @@ class Service {
 
   [[nodiscard]] HostTime gathered_at(const ledger::Tables& tables);
   void start(const std::shared_ptr<Round>& round);
-  void end_for_the_overdue(const ledger::Ledger& ledger, HostTime due_at, HostTime now);
+  void revoke_overdue(const ledger::Ledger& ledger, HostTime now);
   void propose_what_is_ready(HostTime now);
   void advance(const ledger::Ledger& ledger, HostTime now);
 
@@ -61,6 +60,7 @@ class Service {
   Queue queue_;
   std::size_t largest_entry_;
   std::shared_ptr<Run> run_;
+  std::weak_ptr<const void> net_;  // lives while its entry is on its way
   std::optional<HostTime> next_due_;
 
   // The links whose reports are gathering, and when the first and the last were reported.

@@ -8,9 +8,6 @@ namespace hollowmere::repair {
 struct Sizes {
   // More plain chains than this get the free room in a pass on all threads, and leave each other headroom.
   std::size_t few = 64;
-  // More chains than this without a path are a *crowd*. There is then no time to search again whenever a little room
-  // opens, and their searches end at a fixed time.
-  std::size_t crowd_above = 512;
   // The most places of a pass in one entry, which must not hold up the thread that applies it for long.
   std::size_t largest_entry = 256;
   // So many chains leave degraded links at once, which is enough for a trunk. Further ones get 50 moves a second.

@@ -4,7 +4,9 @@
 // repairs that come after it. A hit chain keeps its repair if that still fits when its own turn comes. Otherwise it is
 // a loser, and has its turn as one more chain that is out.
 
+#include <absl/container/btree_set.h>
 #include <algorithm>
+#include <bit>
 
 #include "ledger/failures/hit.h"
 #include "model/rivals.h"
@@ -27,35 +29,30 @@ class Round::Solve {
       if (const std::optional<std::size_t> first = use_free_room()) use_last_resort(*first);
     }
     for (Task* task : order_) leave_to_next_round_if_in_doubt(*task);
-    if (!round_.options_.is_crowd) await_room_of_the_revoked();
+    await_room_of_the_revoked();
     return std::move(order_);
   }
 
  private:
   // A "no" costs the longest search. After so many of one kind, the rest are left to a round that sifts them.
   static constexpr std::size_t kMostRefusals = 16;
-  // Releasing and booking the hit chains' repairs is worth so many tries, even if it is to end.
-  static constexpr std::size_t kFewestLastResorts = 8;
+  static constexpr std::size_t kAtOnce = 16;
   static constexpr std::ptrdiff_t kMostRevokedInTurn = 8;
 
   [[nodiscard]] bool is_sifted() const { return round_.options_.kind == Kind::sifted_solve; }
-
-  [[nodiscard]] bool must_end() const {
-    return workspace_.progress.abandoned || (round_.is_winding_up_ && last_resorts_ >= kFewestLastResorts);
-  }
 
   // That of a large graph counts as several.
   [[nodiscard]] std::size_t refusals_in(const Task& task) const {
     return 1 + weight_of(*tables_.plant, task.need.spec()) / 8;
   }
 
-  // A sifted "no" stands as long as the repairs that come before it do. In a crowd, a little room that one of those
-  // leaves is not worth searching for all the others again.
+  [[nodiscard]] bool is_upset(const Task& task) const { return first_loser_ && task.turn() >= *first_loser_; }
+
+  // A sifted "no" stands as long as the repairs that come before it do.
   [[nodiscard]] bool stands(const Task& task) const {
     if (task.is_loser) return false;
     if (task.only_explains() || task.result == Result::cut_off) return true;
-    const bool is_upset = first_loser_ && task.turn() >= *first_loser_ && !round_.options_.is_crowd;
-    return task.result == Result::no_room && task.grants.empty() && !is_upset;
+    return task.result == Result::no_room && task.grants.empty() && !is_upset(task);
   }
 
   // Releasing the hit chains' repairs is slow, so it is done once for each series of tasks that find no free room. This
@@ -91,55 +88,76 @@ class Round::Solve {
 
   void try_free_room(Task& task) {
     // No chain is placed before an earlier one has been tried.
-    has_stopped_ |= refusals_ >= kMostRefusals || must_end();
+    has_stopped_ |= refusals_ >= kMostRefusals || workspace_.progress.abandoned;
     const job_pool::Grants drafted = task.grants;
-    if (has_stopped_) {
+    const bool awaits_last_resort = task.lacks_free_room && !is_upset(task) && round_.has_last_resort(tables_, task);
+    if (has_stopped_ || round_.is_forgotten(task)) {
       task.result = Result::untried;
     } else if (round_.waits_for_home(workspace_, task)) {
       task.result = Result::no_room;
-    } else if (task.lacks_free_room ? keep_draft(tables_, trial_, task, Means::usual)
-                                    : round_.place(tables_, trial_, task, Means::usual)) {
+    } else if (awaits_last_resort ? round_.keep_draft(tables_, trial_, task, Means::usual)
+                                  : round_.place(tables_, trial_, task, Means::usual)) {
       task.result = Result::placed;
     } else {
       const auto is_doubted = [&](PartIndex part) { return std::ranges::binary_search(round_.options_.doubted, part); };
       const auto is_in_doubt = [&](const GrantPtr& grant) { return any_part(*tables_.plant, *grant, is_doubted); };
       const bool waits = keeps_room_ || (task.may_wait && std::ranges::any_of(drafted, is_in_doubt));
       task.result = waits ? Result::in_doubt : refusal_of(workspace_, task);
-      refusals_ += task.lacks_free_room ? 0 : refusals_in(task);
+      refusals_ += awaits_last_resort ? 0 : refusals_in(task);
     }
   }
 
   void try_last_resort(Task& task) {
-    if (last_refusals_ >= kMostRefusals || must_end()) {
+    if (last_refusals_ >= kMostRefusals || workspace_.progress.abandoned) {
       task.result = Result::untried;
       has_stopped_ = true;
-    } else if (round_.place(tables_, trial_, task, Means::last_resort)) {
+    } else if (round_.is_forgotten(task)) {
+      task.result = Result::untried;
+    } else if (make_room_for_draft(task) || round_.place(tables_, trial_, task, Means::repairs)) {
       task.result = Result::placed;
     } else {
       last_refusals_ += refusals_in(task);
     }
-    ++last_resorts_;
   }
 
-  // For the series from `first` up to `next_`. It ends early if a loser comes before the rest of it, unless it is the
-  // round's last.
+  // Releases the repairs behind the task until its draft fits or none is left: its rivals first, and from the last.
+  // Those that stay booked would have fitted at their turns.
+  bool make_room_for_draft(Task& task) {
+    const std::vector<HitChain>& all = round_.options_.hit;
+    const bool has_draft = !task.grants.empty() && !meets_suspect(workspace_.planner, task);
+    const auto is_rival = [&](std::size_t index) {
+      return has_draft && std::ranges::any_of(all[index].repairs, [&](GrantId repair) {
+               return are_rivals(*tables_.plant, *task.grants.front(), *all[index].grant(repair));
+             });
+    };
+    std::vector<std::size_t> booked;
+    for (std::size_t index = all.size(), first = index - round_.hit_behind(task).size(); index-- > first;) {
+      if (!released_.contains(index)) booked.push_back(index);
+    }
+    const auto rivals = booked.size() - std::ranges::stable_partition(booked, is_rival).size();
+    for (std::size_t count = 0; count < booked.size(); ++count) {
+      const bool tries = has_draft && (count == 0 || count == rivals || std::has_single_bit(count));
+      if (tries && round_.keep_draft(tables_, trial_, task, Means::last_resort)) return true;
+      const HitChain& hit = all[*released_.insert(booked[count]).first];
+      for (const GrantId repair : hit.repairs) trial_.release(hit.grant(repair));
+    }
+    return false;
+  }
+
+  // For the series from `first` up to `next_`. It ends early if a loser comes before the rest of it.
   void use_last_resort(std::size_t first) {
     std::vector<HitChain>& all = round_.options_.hit;
-    auto hit = all.end() - std::ssize(round_.hit_behind(*order_[first]));
-    for (const HitChain& one : std::span(hit, all.end())) {
-      for (const GrantId repair : one.repairs) trial_.release(one.grant(repair));
-    }
     const std::size_t known_losers = round_.losers_.size();
     bool has_loser = false;
     round_.set_last_resorts_open(workspace_, round_.options_.poor, true);
     for (const std::size_t end = std::exchange(next_, first); next_ < end; ++next_) {
       Task& task = *order_[next_];
-      for (; hit != all.end() && hit->turn() <= task.turn(); ++hit) has_loser |= !keeps_its_repairs(*hit);
-      if (has_loser && !round_.is_winding_up_) break;
+      has_loser |= !rebook_up_to(all.size() - round_.hit_behind(task).size());
+      if (has_loser) break;
       if (std::ranges::count(desperate_, &task) > 0) try_last_resort(task);
     }
     round_.set_last_resorts_open(workspace_, round_.options_.poor, false);
-    for (; hit != all.end(); ++hit) keeps_its_repairs(*hit);
+    rebook_up_to(all.size());
     std::erase_if(all, [](const HitChain& one) { return one.repairs.empty(); });
     for (std::size_t index = known_losers; index < round_.losers_.size(); ++index) {
       Task& loser = round_.losers_[index];
@@ -149,15 +167,32 @@ class Round::Solve {
     }
   }
 
+  // Gives the released hit chains their turns, and says whether all keep their repairs. Most do, and a check takes
+  // long across passive switches, so several are tried at once.
+  bool rebook_up_to(std::size_t end) {
+    const auto still_fits = [&](const Task* task) {
+      return task->result != Result::placed || trial_.still_fit(task->grants);
+    };
+    bool all_keep = true;
+    while (!released_.empty() && *released_.begin() < end) {
+      std::vector<HitChain*> some;
+      const std::size_t before = trial_.mark();
+      for (; some.size() < kAtOnce && !released_.empty() && *released_.begin() < end;
+           released_.erase(released_.begin())) {
+        some.push_back(&round_.options_.hit[*released_.begin()]);
+        for (const GrantId repair : some.back()->repairs) trial_.book_unchecked(some.back()->grant(repair));
+      }
+      if (std::ranges::all_of(desperate_, still_fits)) continue;
+      trial_.undo_to(before);
+      for (HitChain* hit : some) all_keep &= keeps_its_repairs(*hit);
+    }
+    return all_keep;
+  }
+
   // Books those that still fit. The others go to the tasks of this series that have been placed.
   bool keeps_its_repairs(HitChain& hit) {
     ledger::Repair::Loser loser{hit.chain->id()};
-    const bool has_rivals = std::ranges::count(desperate_, Result::placed, &Task::result) > 0;
     for (const GrantId repair : hit.repairs) {
-      if (!has_rivals) {
-        trial_.book_unchecked(hit.grant(repair));
-        continue;
-      }
       const std::size_t before = trial_.mark();
       if (trial_.book(hit.grant(repair))) continue;
       trial_.undo_to(before);
@@ -236,14 +271,14 @@ class Round::Solve {
   Trial& trial_;
 
   std::vector<Task*> order_;
-  std::size_t next_ = 0;          // in that order
-  std::vector<Task*> desperate_;  // those of the present series that have a last resort
+  std::size_t next_ = 0;                   // in that order
+  std::vector<Task*> desperate_;           // those of the present series that have a last resort
+  absl::btree_set<std::size_t> released_;  // those of Options::hit whose repairs are released for that series
   std::optional<ledger::Turn> first_loser_;
   std::size_t refusals_ = 0;       // in free room
   std::size_t last_refusals_ = 0;  // with a last resort
   bool has_stopped_ = false;       // the rest are left to the next round
   bool has_placed_ = false;
-  std::size_t last_resorts_ = 0;
   std::span<const UntriedChain> untried_ = round_.options_.untried;  // those for which no room has been kept yet
   bool keeps_room_ = false;
 };

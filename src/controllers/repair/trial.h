@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,13 @@ class Trial {
   void release(const GrantPtr& grant) {
     undos_.push_back({grant, false});
     planner_.release(*grant);
+  }
+  // Whether booked grants fit beside all that has been booked since.
+  bool still_fit(std::span<const GrantPtr> grants) {
+    return std::ranges::all_of(grants, [this](const GrantPtr& grant) {
+      planner_.release(*grant);
+      return planner_.book(grant);
+    });
   }
 
   [[nodiscard]] std::size_t mark() const { return undos_.size(); }

@@ -5,6 +5,7 @@
 
 #include "ledger/changes/candidate.h"
 #include "ledger/failures/hit.h"
+#include "ledger/grants/book_chains.h"
 #include "ledger/grants/lifecycle.h"
 #include "ledger/grants/roster.h"
 #include "ledger/ledger.h"
@@ -114,6 +115,7 @@ void Ledger::count_opening(const Grant* freed) {
 // While nobody waits for room they stay, and a chain that is still starting elsewhere can go back to its own.
 void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
   if (contention_.displaced.empty()) return;
+  Unsettled unsettled(occupancy_);
   for (ChainPtr& present : chains) {
     std::vector<GrantId> lost;
     for (const Version* version : present->all_versions()) {
@@ -131,6 +133,7 @@ void Ledger::free_lost_grants(std::span<ChainPtr> chains) {
       std::erase_if(version->grants, [&](const Holding& holding) { return std::ranges::count(lost, holding.id) > 0; });
     present = publish(present, std::move(chain));
   }
+  unsettled.settle();
 }
 
 Outcome Ledger::run(const Repair& repair) {

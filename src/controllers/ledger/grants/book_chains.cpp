@@ -4,17 +4,24 @@
 
 namespace hollowmere::ledger {
 
+Unsettled::Unsettled(Occupancy& occupancy) : levels_(occupancy.levels()) { levels_.put_off_settling(true); }
+
+Unsettled::~Unsettled() { levels_.put_off_settling(false); }
+
+void Unsettled::settle() {
+  levels_.put_off_settling(false);
+  levels_.settle();
+}
+
 bool book_chains(std::span<const ChainPtr> chains, const Plant& plant, Occupancy& occupancy) {
   bool fits = true;
-  Levels& levels = occupancy.levels();
-  levels.put_off_settling(true);
+  Unsettled unsettled(occupancy);
   for (const ChainPtr& chain : chains) {
     for (const Holding& holding : chain->grants) fits &= occupancy.book(holding.grant);
   }
-  levels.put_off_settling(false);
-  levels.settle();
+  unsettled.settle();
   for (ResourceIndex port = 0; plant.has_segments() && port < plant.resource_bound(); ++port)
-    fits &= !plant.has_part(part_of(port)) || !plant.is_paced(port) || !levels.is_overbooked(port);
+    fits &= !plant.has_part(part_of(port)) || !plant.is_paced(port) || !occupancy.levels().is_overbooked(port);
   return fits;
 }
 

@@ -7,8 +7,23 @@
 
 namespace hollowmere::ledger {
 
-// Books all their grants, and says whether those fit. Each port's level moves once, and not after every grant, which is
-// most of the work of loading a plant with passive switches.
+// While it lives, ports are not checked and must not be read, and their levels move only at the next settling. Most of
+// the work of a booking across passive switches is in that.
+class Unsettled {
+ public:
+  explicit Unsettled(Occupancy& occupancy);
+  Unsettled(const Unsettled&) = delete;
+  Unsettled& operator=(const Unsettled&) = delete;
+  ~Unsettled();
+
+  // Ends it early.
+  void settle();
+
+ private:
+  Levels& levels_;
+};
+
+// Books all their grants, and says whether those fit.
 bool book_chains(std::span<const ChainPtr> chains, const Plant& plant, Occupancy& occupancy);
 
 }  // namespace hollowmere::ledger
