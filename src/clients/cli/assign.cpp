@@ -47,6 +47,10 @@ void print_for_a_person(const commissioning::Assignment& made, const boost::json
         "`schedule` says what fits.",
         100 * made.fullest_trunk_after, 100 * made.fullest_trunk_before);
   }
+  if (made.moved_with_address > 0) {
+    say("Each tree has its own subnet, so move the addresses of {} into those of their trees.",
+        counted(made.moved_with_address, "device"));
+  }
   if (made.added_trees > 0)
     say("It added {}, which all switches and hosts must get.", counted(made.added_trees, "tree"));
   if (made.forks_without_tree > 0) {

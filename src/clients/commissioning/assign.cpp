@@ -487,12 +487,14 @@ void give_hosts_and_trees(const Plant& plant, const std::vector<Demand>& demands
       // A device's cables are placed together, since new hosts change the ways of them all.
       const std::span own(rest.begin(),
                           std::ranges::find_if(rest, [&](const Cable& one) { return one.device != rest[0].device; }));
+      rest = rest.subspan(own.size());
+      // Small messages hardly move the others, so the passes between gain nothing by them.
+      if (pass > 0 && pass + 1 < kPasses && demands[own[0].device].is_small(plant)) continue;
       for (const Cable& cable : own.first(pass == 0 ? 0 : own.size())) placement.book(cable, -1);
       for (Cable& cable : own) {
         placement.choose(cable);
         placement.book(cable, 1);
       }
-      rest = rest.subspan(own.size());
     }
   }
   for (const Cable& cable : cables) {
@@ -502,6 +504,7 @@ void give_hosts_and_trees(const Plant& plant, const std::vector<Demand>& demands
     result.given_hosts += cable.hosts_wanted > 0 ? 1 : 0;
     std::optional<TreeList>& trees = result.layout.links[cable.port.link].trees;
     result.given_trees += trees ? 0 : 1;
+    if (!trees && cable.tree > 0 && plant.links()[cable.port.link].address) ++result.moved_with_address;
     if (!trees) trees = TreeList{{cable.tree}};
   }
   std::ranges::sort(result.short_of_hosts);

@@ -26,6 +26,7 @@ struct Assignment {
   std::size_t given_trees = 0;  // counts cables
   std::size_t given_classes = 0;
   std::size_t given_small = 0;
+  std::size_t moved_with_address = 0;  // counts the cables that have one and left tree 0
   std::size_t added_trees = 0;
   std::size_t forks_without_tree = 0;     // see commissioning/further_trees.h
   std::vector<NodeIndex> short_of_hosts;  // the devices that could not get as many as were asked for

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <utility>
 
 #include "model/passive.h"
@@ -46,15 +45,14 @@ double PortLoads::backlog_of(ResourceIndex port, const Port& own) const {
     const double excess = std::max(line_mbps - sum.mbps, line_mbps / 100) / 8;
     bursts.emplace_back(sum.burst_bytes / excess, excess);
   }
-  std::ranges::sort(bursts, std::greater());
   // The queue grows for as long as the bursts that still last take more than the port has to spare.
   const double spare = std::max(room_mbps(port) - own.mbps, 0.0) / 8;
   double until_us = 0;
-  for (double excess = 0; const auto& [lasts_us, more] : bursts) {
-    excess += more;
-    if (excess <= spare) continue;
-    until_us = lasts_us;
-    break;
+  double lasting = 0;
+  for (auto rest = bursts.begin(); rest != bursts.end() && lasting <= spare; ++rest) {
+    std::iter_swap(rest, std::max_element(rest, bursts.end()));  // a few of them mostly settle it
+    lasting += rest->second;
+    if (lasting > spare) until_us = rest->first;
   }
   double bytes = -spare * until_us;
   for (const auto& [lasts_us, excess] : bursts) bytes += excess * std::min(lasts_us, until_us);
