@@ -111,13 +111,20 @@ TEST(Pool, HasNoTasksBeforeItsFirstLedger) {
 TEST_F(Pools, AnIdleBackgroundPlannerDoesNotFollowAFlood) {
   EXPECT_EQ(free_nodes(Lane::background), 3U);
   admit("a", grant_on(kEdgeA));
-  for (int count = 0; count < 1'000; ++count) std::ignore = pool.hold({grant_on(kEdgeB)});
+  for (int count = 0; count < 10'000; ++count) std::ignore = pool.hold({grant_on(kEdgeB)});
   now += kSecond;
   auto tasks = pool.take_tasks(now);
   const std::vector<Lane> lanes = lanes_of_workers(4);
   const std::vector<Task>& own = tasks.at(std::ranges::find(lanes, Lane::background) - lanes.begin());
   ASSERT_TRUE(std::holds_alternative<task::Load>(own.at(own.size() - 1)));
   EXPECT_EQ(std::get<task::Load>(own.back()).view, nullptr);
+  workers.run(std::move(tasks));
+
+  now += kSecond;
+  tasks = pool.take_tasks(now);
+  const std::vector<Task>& later = tasks.at(std::ranges::find(lanes, Lane::background) - lanes.begin());
+  ASSERT_EQ(later.size(), 1U);
+  EXPECT_NE(std::get<task::Load>(later.back()).view, nullptr) << "it stands ready again";
   workers.run(std::move(tasks));
   EXPECT_EQ(free_nodes(Lane::background), 2U);
 }

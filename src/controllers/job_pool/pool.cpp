@@ -270,18 +270,24 @@ void Pool::rest_idle_threads() {
   const bool flood = std::exchange(updates_this_second_, 0) > kFlood;
   const Micros began = std::exchange(second_began_, now_);
   for (WorkerIndex worker = 0; worker < threads_.size(); ++worker) {
-    const Thread& thread = threads_[worker];
-    if (thread.backlog > 0) continue;
+    Thread& thread = threads_[worker];
+    const std::size_t place = worker - first_of(thread.lane);
+    if (thread.backlog > 0 || place >= width(thread.lane)) continue;
+    const bool is_idle_in_flood = flood && thread.used < began;
     // Once following the ledger has cost as much as loading it afresh would, an idle planner is not worth keeping.
-    // In a flood it soon will have.
-    const bool is_dear = thread.loaded && ((flood && thread.used < began) ||
-                                           thread.followed > grants_ + ledger_->plant().resource_bound());
-    if (thread.lane == Lane::background && (is_dear || now_ - thread.used > kKeepIdleFor)) unload(worker);
-    const WorkerIndex first = first_of(Lane::repair);
-    if (worker == first || worker >= first + width(Lane::repair)) continue;
-    const bool may_rest = flood && !is_leading_;
-    if (may_rest && thread.used < began) unload(worker);
-    if (!may_rest && !thread.loaded) load(worker);
+    const bool is_dear = thread.followed > grants_ + ledger_->plant().resource_bound();
+    bool rests = false;
+    if (thread.lane == Lane::repair) {
+      rests = place > 0 && !is_leading_ && flood && (is_idle_in_flood || !thread.loaded);
+    } else if (thread.lane == Lane::background && place > 0) {
+      rests = !thread.loaded || is_idle_in_flood || is_dear || now_ - thread.used > kKeepIdleFor;
+    } else if (thread.lane == Lane::background) {
+      // The first stands ready, or each call of a rollout would wait for a planner to be loaded.
+      rests = flood && is_dear;
+      if (!flood) thread.followed = 0;
+    }
+    if (rests) unload(worker);
+    if (!rests && !thread.loaded) load(worker);
   }
 }
 
