@@ -86,7 +86,7 @@ plans are now the only way, so the gauge that chose between the ways went, and s
 Neither could be measured by itself any more.
 
 **Following costs more than planning.** In a flood each planner books every change, and eight planners did so eight times. With one
-repair planner instead of four the rate rose from 48,900 to 52,500, so the others now rest during a flood. On a second, noisy host,
+repair planner instead of four the rate rose from 48,900 to 52,500, so the others now rest during a flood, [except on the leader](loads.md#how-planners-follow). On a second, noisy host,
 whose one calm round had 42,000 as its base, two admission threads instead of four gave 46,100 and lost fewer races (3.5%), and
 prefetching a chain's entry among the bookings gave 44,600.
 

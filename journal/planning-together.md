@@ -64,11 +64,13 @@ A changeover is a search for an order in which all puts fit:
 
 1. Grants that the file carries come first. They are used if they prove the spec and fit.
 2. Then puts go by priority, and the hardest first: those bound to certain nodes, with short periods, fixed phases or large jobs.
-3. If one is left over, these orders are always tried: the hardest first whatever their priority, the file's order with and without priority,
+3. If a few of at least 32 are left over, they and the holders of what they lack get these same steps by themselves. If all the others then fit around them, the search ends.
+4. Otherwise these orders are always tried: the hardest first whatever their priority, the file's order with and without priority,
    and, unless the changeover is atomic, the smallest first.
-4. Each put that is still left over goes half way to the front, again and again, until 6,000 plans have been made.
-5. If batches are in the way, the search is repeated with lists of times that are one shorter each time, until 40,000 plans have been made.
+5. Each put that is still left over goes half way to the front, again and again, until 6,000 plans have been made.
+6. If batches are in the way, the search is repeated with lists of times that are one shorter each time, until 40,000 plans have been made.
 
+With 1,000 puts or more and no carried grants, [each zone's puts take these steps apart](loads.md#zones-on-threads).
 The order that places the most chains stands. Then each put that is left over, from the highest priority down, puts out the lower priorities
 that are in its way, and those are planned again (`admission/precedence`). By priority, the result is at least as good as any order that was tried.
 A changeover that is not atomic is drafted in this way, and

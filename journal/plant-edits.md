@@ -26,7 +26,7 @@ The limit is one commit, about 4 ms, since no grant is touched.
 | Copy the plant cheaply, and patch it | Building the campus's takes about 45 ms with its stretches. A copy would be quicker, but would still grow with the plant. Not tried. |
 | Two entries, one to stage the plant and one to switch | It would store a state that decides nothing. |
 | **Build it ahead on every controller, and log an edit** | Chosen. A notice goes round first, and `change_by` finds the result again. If the notice is lost, only time is. |
-| Book again only the chains on the altered parts | The most general. But [guessing which chains a change touches](plant-check.md) has been wrong six times. |
+| Book again only the chains on the altered parts | The most general. But [guessing which chains a change touches](plant-check.md) has been wrong six times. It [came later](#changes-that-alter-or-remove-parts). |
 | **One class of change that provably touches none** | Chosen: it alters no part, and hangs new links only on switches and new nodes. A new cable at a device can move it to another agent, and one at a host can reroute a stretch, so those are out. |
 
 `tests/controller/added_parts_test.cpp` holds each shortcut against the long way, on random plants that grow: the plans, the levels, the judge's ways, and all that an agent would have been told.
@@ -58,12 +58,32 @@ A figure is the longest wait at any of the three, in ms. Semicolons separate cha
 There was no election. The larger campus's load gave up at that number of chains. It and the campus's first two changes were in a run in which the machine waited for its host's cores.
 The site had 239 to 281 ms in release 0.6.0. What is left there is not traced. The judge's ways were the last 90 ms on the campus; the other steps were not measured apart.
 
+## Changes that alter or remove parts
+
+The first design left these to book everything again: twice in the decider, once in the committed ledger and once in each planner. An added server did so in each planner.
+
+We had turned down booking only some chains again, since guessing what a change *harms* had been wrong six times. But that is two questions. Harm is still proven for every grant, beside the decisions.
+What a grant *books* follows from few things: the plant's settings, its hops' links, and the nodes at their ends with their homes. `Rebooking` compares those rows whole, so it need not know which field matters.
+
+- `Occupancy::set_plant` takes the chains on rows that differ out of the ports and the agents in the old plant, and puts them back in the new one.
+- The decider does that on its own bookings, and looks whether those chains still fit. If not, it goes back and takes the long way, which has the last word. So it does while a change holds old room.
+- A planner keeps its occupancy, and works out only its prices again.
+
+`AlteredParts.N715*` holds the verdicts, levels, loads and plans against those of a ledger and a planner that are loaded anew, over 1,600 random changes.
+
+The longest wait at any of three controllers, in ms, on an idle machine, with three seeds of the hosted campus and 14,600 chains. [Loads](loads.md#measured) has the method.
+
+| | Decisions before | Now | Plans before | Now |
+|---|---|---|---|---|
+| A server is added | 23; 14; 28 | 13; 16; 16 | 1,355; 1,004; 1,222 | 93; 94; 92 |
+| A server in use gets another lane | 1,106; 1,073; 899 | 69; 69; 81 | 2,150; 2,143; 1,978 | 173; 209; 214 |
+| An idle server is removed; one controller, one run | 1,147 | 52 | 1,918 | 116 |
+
 ## What is left
 
-- **Any other change still books everything again:** a removed part, another speed, other hosts. It gains only from the plant that is built ahead, and from [moving each level once](restart.md).
-  Removing what no grant uses is the easiest next step. Its catch is a plan that is still held on the removed link.
-- **An added server has each planner meter all grants again,** since districts may shift. Puts and repairs wait for that, though the ledger does not.
-- **Each planner builds its own `Topology`.** That is most of what a put still waits for. It could be built ahead too, if it had no cache of its own.
+- **A change that does not only add still sends every agent a whole table,** and the judge learns its ways anew. Who must be told depends on the ways' views, which hold delays and addresses of whole paths.
+- The decider and the ledger still look once at every chain, for its links and its wording. That is probably most of the 70 ms; we did not trace it.
+- **Each planner builds its own `Topology`,** and works out all its prices again if edge nodes differ.
 - The command itself takes seconds. It reads the whole file, and proves every grant on a background thread.
 - An agent that was not concerned keeps its old bookmark, so its next subscription brings a whole table.
 
@@ -81,6 +101,6 @@ What follows depends on whether the change *only adds*: it alters no part, and i
 
 | | If it only adds | Otherwise |
 |---|---|---|
-| The decider and each ledger | Keep their bookings | Book every grant again |
-| The planners | Keep theirs, unless edge nodes are added | Are loaded anew |
+| The decider and each ledger | Keep their bookings | Book again the grants on the parts that differ |
+| The planners | Keep theirs, and their prices unless edge nodes are added | The same grants, and all prices |
 | New slices, and across passive switches whole tables | For the agents that have a new neighbour, device or way | For all agents |

@@ -5,9 +5,9 @@ Adding one device [held decisions up](../many-agents.md#tables) for 335 and 542 
 **Cause.** The entry has the whole layout. The thread that applies the log builds a new `Plant` from it, and what follows from that.
 
 **Fix.** The entry holds an edit, every controller builds the plant ahead, and a change that only adds keeps all bookings and tables. [Plant edits](../plant-edits.md) has the design and the figures.
-Other changes still book every grant again.
+Other changes book again only the grants on the parts that differ, but still send every agent a whole table.
 
-**Tests.** `ControllersOfManyAgents.N715*` and `AddedParts.N715*`.
+**Tests.** `ControllersOfManyAgents.N715*`, `AddedParts.N715*` and `AlteredParts.N715*`.
 
 ## An earlier step: the probes
 
