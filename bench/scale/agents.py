@@ -4,6 +4,8 @@
     cmake --build build --target hollowmere swarm
     bench/scale/agents.py DIR [OPTIONS] STEP...
     bench/scale/agents.py /tmp/site up load cost fail:edges=40:follower-power cost heal roll:edges=10
+    hollowmere generate /tmp/campus --topology campus --edge-nodes 1000 --hosted
+    bench/scale/agents.py /tmp/run --workload /tmp/campus --planners 6 up load:apply cost:4:200 model grow:edge alter
     bench/planner/passive_switches.py --cases campus --write /tmp
     bench/scale/agents.py /tmp/run --workload /tmp/campus-1 --agents 1000 up load cost:3:200 fail:power=block13-it
 
@@ -165,6 +167,15 @@ class Steps:
             victim.kill()
             victim.wait()
         return trial.outcome(float(seconds))
+
+    def amid(self, what: str, after_s: str, step: str, *arguments: str) -> Json:
+        """The nodes fail so long after another step has begun, as in `amid:edges=5:1:model`."""
+        trial = FailureTrial(self.site, what)
+        with ThreadPoolExecutor() as aside:
+            other = aside.submit(getattr(self, step), *arguments)
+            time.sleep(float(after_s))
+            trial.strike()
+            return {step: other.result()} | trial.outcome(4)
 
     def restart(self, what: str, who: str = "all", patience_s: str = "60") -> Json:
         """Kills `all` controllers, the `leader` or a `follower` as the nodes fail, and starts them again."""
@@ -339,7 +350,7 @@ def main() -> None:
                     "--chains", min(75_000, options.edge_nodes * 15 // 2), "--seed", options.seed)
     calls = [step.split(":") for step in options.steps]
     site = Deployment(options, Workload(workload),
-                      [call[1] for call in calls if call[0] in ("fail", "restart", "roll", "renew")])
+                      [call[1] for call in calls if call[0] in ("fail", "amid", "restart", "roll", "renew")])
     steps = Steps(site)
     try:
         site.start()
