@@ -142,7 +142,7 @@ class Planner::Impl {
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Refusal> best;
     HostChoices choices = twin ? HostChoices{{stretches_of(*plant_, *twin)}} : choices_of_hosts(spec, options.was_on);
-    const Budget budget(search_.effort(), budget_for(spec, options));
+    const Budget budget(search_.effort(), budget_for(spec));
     if (std::optional<Grants> grants = try_on_hosts(spec, options, choices)) return std::move(*grants);
     if (!twin && !choices.sets.front().empty()) {
       if (std::optional<Grants> grants = try_each(spec, options, choices)) return std::move(*grants);
@@ -220,13 +220,13 @@ class Planner::Impl {
 
   // Across passive switches, searches multiply: for each set of hosts, each branch, each first grant and each fallback.
   // On a large plant they share the work of one search for each of the chain's ends, or two if it needs many fallbacks.
-  std::int64_t budget_for(const Spec& spec, const PlanOptions& options) {
+  std::int64_t budget_for(const Spec& spec) {
     if (!plant_->has_segments() || !has_many_devices_) return Budget::kAmple;
     const Budget ample(search_.effort(), Budget::kAmple);
     search_.allow_effort(spec);
     const bool has_many_fallbacks = spec.protection != Protection::none && spec.protection != Protection::edge;
     const std::int64_t searches = std::max<std::int64_t>(std::ssize(ends_of(spec)), 2) * (has_many_fallbacks ? 2 : 1);
-    return search_.effort().left() * searches / options.effort_divisor;
+    return search_.effort().left() * searches;
   }
 
   // A picture that is sent on from its camera's host takes its rate twice, and each time in half the time.
@@ -339,7 +339,7 @@ class Planner::Impl {
   // A search that looks for an offer can come upon another first grant, which may stand in the way of its protection.
   // Offers are confirmed without that, so the request for one must be admitted in the same way.
   Plan plan_fully(const Spec& spec, const PlanOptions& options) {
-    const Budget budget(search_.effort(), budget_for(spec, options));
+    const Budget budget(search_.effort(), budget_for(spec));
     allow_effort(spec, options);
     Plan plan = plan_as(spec, options, Detail::full);
     if (std::holds_alternative<Grants>(plan) || !asks_for_protection(spec)) return plan;
@@ -426,7 +426,7 @@ class Planner::Impl {
 
   void allow_effort(const Spec& spec, const PlanOptions& options, std::int64_t divisor = 1) {
     search_.allow_effort(spec, options.twin || spec.standby ? 2 : 1);
-    search_.effort().allow(search_.effort().left() / std::max(divisor, options.effort_divisor));
+    search_.effort().allow(search_.effort().left() / divisor);
   }
 
   // A deadline near the guess with which the same request would be admitted now. It is found by planning.
@@ -440,7 +440,7 @@ class Planner::Impl {
       if (plan.index() == 0) offer_has_seat_ = !std::get<Grants>(plan).front()->seats.empty();
       return plan.index() == 0;
     };
-    const Budget budget(search_.effort(), budget_for(spec, options));
+    const Budget budget(search_.effort(), budget_for(spec));
     allow_effort(spec, options);
     const std::int64_t allowed = search_.effort().left();
     for (Micros step_us = slot_us; !admits(offer_us); step_us *= 4) {

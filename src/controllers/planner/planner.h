@@ -32,12 +32,11 @@ struct PlanOptions {
   std::vector<NodeIndex> may_lack;
   GrantPtr mends;
   bool must_gain = false;
-  bool is_new_spec = false;         // its sources switch to it at one instance, so it may have any phase
-  bool is_out = false;              // no grant of its spec delivers, so it may have any phase too
-  bool leaves_headroom = false;     // as a new chain must: it takes no place that would close a port to others
-  bool may_be_close = false;        // a standby that is too close to its twin is marked so, and not refused
-  bool explain = true;              // false: every refusal is a plain no_room, which is much quicker
-  std::int64_t effort_divisor = 1;  // the search gives up so many times sooner
+  bool is_new_spec = false;      // its sources switch to it at one instance, so it may have any phase
+  bool is_out = false;           // no grant of its spec delivers, so it may have any phase too
+  bool leaves_headroom = false;  // as a new chain must: it takes no place that would close a port to others
+  bool may_be_close = false;     // a standby that is too close to its twin is marked so, and not refused
+  bool explain = true;           // false: every refusal is a plain no_room, which is much quicker
 
   // Hints for planners that race. They change where the search looks first, never whether a chain is admitted.
   GrantPtr near;             // lost a race: try its switches first, which is quicker than a whole search
