@@ -28,6 +28,10 @@ void Conduct::note(const Job& job, Micros over_us, bool was_alone, Micros now) {
     record.calls_in_time = 0;
     record.over_us = over_us;
     if (was_alone) record.excess_us = std::max(record.excess_us, over_us);
+    record.lone_overruns = std::min(record.lone_overruns + (was_alone ? 1 : 0), kOverrunsToSuspect);
+    // A sound job that is charged for one pause of its host would find no room to clear itself, and its tries would
+    // always be in the batch of the slow one.
+    if (!was_alone && record.lone_overruns < kOverrunsToSuspect) record.excess_us = 0;
     record.active_us = now;
     record.may_try = false;
     return;

@@ -54,6 +54,7 @@ class Conduct {
     std::int32_t calls_in_time = 0;  // since the last of those
     Micros over_us = 0;              // of that last one
     Micros excess_us = 0;            // the most of a call without batch mates
+    std::int32_t lone_overruns = 0;  // of such calls
     Micros active_us = 0;            // when it last overran, or was tried
     Micros hold_us = 0;              // from then until the next try
     bool has_harmed = false;
