@@ -241,8 +241,10 @@ TEST_F(LateFrames, CondemnNoLinkThatTheyCross) {
   for (const carrier::LinkDelay& delay : carriers.reported.delays) EXPECT_FALSE(delay.is_missed);
 }
 
-TEST_F(LateFrames, OfAChainWithAStandbyAreDropped) {
-  admit(changed(job("c", 0, {8, 4, 1}, 14), [](Grant&, Spec& spec) { spec.standby = true; }));
+TEST_F(LateFrames, OfAGrantOnTrialAreDropped) {
+  protocol::Install install = job("c", 0, {8, 4, 1}, 14);
+  install.holding.is_candidate = true;
+  admit(install);
   make_late("c", 2'000);
   EXPECT_THAT(causes_of("c"), Each(Cause::overran));
 }

@@ -62,7 +62,9 @@ Install Way::install(Micros at_us) const {
   spec.protection = protection;
   spec.attached = attached;
   bind_to_chain(grant, spec);
-  return {{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)}, path, at_us};
+  Install install{{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)}, path, at_us};
+  install.holding.is_candidate = is_candidate;
+  return install;
 }
 
 BeginDuty Way::duty(Micros from_us) const {

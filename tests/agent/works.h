@@ -22,9 +22,9 @@ inline Way attached(Way way = {}) {
   return way;
 }
 
-// For tests of what happens in the booked slots themselves. A protected chain's frames never go early.
+// For tests of what happens in the booked slots themselves. No controller ends this grant's trial.
 inline Way in_booked_slots(Way way) {
-  way.protection = Protection::edge;
+  way.is_candidate = true;
   return way;
 }
 

@@ -97,6 +97,8 @@ class Forwarder {
 
   // The same for a real frame that starts outside its slots, in room that its driver has found.
   Passage take_free_room(Flow& flow, const Flow::Held& held, bool host_is_late, protocol::Frame& frame) {
+    // A segment's rate is booked at all times, so there it has its own room still.
+    if (flow.legs[frame.hop].is_paced) return take_slots(flow, held, host_is_late, frame);
     if (!flow.legs[frame.hop].served.is_new(frame.release_us / flow.period_us)) return Passage::repeated;
     if (!host_is_late && held.due_us <= flow.until_us) return Passage::own;
     frame.fate = host_is_late ? protocol::Fate::host_lag : protocol::Fate::no_grant;

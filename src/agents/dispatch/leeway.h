@@ -36,8 +36,8 @@ class Leeway {
 
  private:
   struct Terms {
-    bool goes_late = false;
     absl::InlinedVector<std::uint16_t, 2> fixed_hops;
+    absl::InlinedVector<std::uint16_t, 2> never_early;
   };
 
   struct Stay {

@@ -101,7 +101,7 @@ std::optional<Depart> LinkStarts::pass(const Flow& flow, const Frame& frame, Seg
 
 std::optional<Depart> LinkStarts::note_sent(const Flow& flow, const Frame& frame) {
   const Flow::Leg& leg = flow.legs[frame.hop];
-  if (!leg.is_paced || !leeway_.may_go_early(frame)) return std::nullopt;
+  if (!leg.is_paced || !leeway_.may_go_late(frame)) return std::nullopt;
   Segment& segment = segments_[{frame.grant, frame.hop}];
   const SegmentPace pace = pace_of(leg, table_);
   const std::int64_t unpaid = leg.port->twin == nullptr ? pace.full_packet : leg.work;
@@ -124,7 +124,7 @@ void LinkStarts::forget(GrantId grant) {
 void LinkStarts::sweep() {
   if (std::exchange(version_, table_.flows.version()) == table_.flows.version()) return;
   absl::erase_if(segments_, [&](const auto& one) {
-    return one.second.waiting.empty() && !leeway_.may_go_early({.grant = one.first.first, .hop = one.first.second});
+    return one.second.waiting.empty() && !leeway_.may_go_late({.grant = one.first.first, .hop = one.first.second});
   });
 }
 

@@ -83,15 +83,6 @@ Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::
 
 // A sink is told in order, so a frame that is more than a period behind would hold up the next one's result. A fallback
 // or a standby takes over when a frame misses its booked time, and a join that can do without an input starts then.
-Micros most_late_us(const Flow& flow) {
-  const Spec& spec = *flow.holding.spec;
-  const auto can_spare_an_input = [&](std::size_t stage) {
-    return spec.stages[stage].min_inputs > 0 && inputs_needed(spec, stage) < inputs_of(spec, stage).size();
-  };
-  const bool keeps_its_times =
-      spec.standby || spec.protection != Protection::none ||
-      std::ranges::any_of(std::views::iota(std::size_t{0}, spec.stages.size()), can_spare_an_input);
-  return keeps_its_times ? 0 : std::min<Micros>(flow.period_us, micros(timers::kTimeToHear));
-}
+Micros most_late_us(const Flow& flow) { return std::min<Micros>(flow.period_us, micros(timers::kTimeToHear)); }
 
 }  // namespace hollowmere::carrier

@@ -37,7 +37,7 @@ Micros last_chance(const Flow& flow, const protocol::Frame& frame, std::size_t p
 // The same for a stage's result, but served on every branch that leaves there.
 Micros last_chance_for_all(const Flow& flow, const protocol::Frame& frame, std::size_t place, Micros slot_us);
 
-// How far the flow's frames may fall behind their booking, if their deadline allows. 0 for a chain whose never do.
+// How far the flow's frames may fall behind their booking, if their deadline allows.
 Micros most_late_us(const Flow& flow);
 
 }  // namespace hollowmere::carrier
