@@ -142,8 +142,10 @@ void Forecast::end(const protocol::EndDuty& end, Micros now) {
 
 void Forecast::miss(const Frame& frame) {
   const auto found = terms_.find(frame.generation);
-  if (found == terms_.end() || frame.name_us >= found->second.ended_us.value_or(-kNever)) return;
+  if (found == terms_.end() || !found->second.ended_us) return;
   Term& term = found->second;
+  // All frames that were due may have passed early. But the source had the next one's turn too, before the end.
+  if (frame.name_us >= term.cycles.after(*term.ended_us, 1)) return;
   term.until_us = std::max(term.until_us, std::exchange(term.unseen_until_us, -kNever));
   term.gone_us = std::max(term.gone_us, term.until_us);
 }
