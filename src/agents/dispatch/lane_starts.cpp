@@ -48,6 +48,8 @@ void LaneStarts::add(const Flow& flow, Depart task, Standing standing) {
     job.lengths.resize(1);
     job.excess_us = *excess_us;
   }
+  const Jitter& profile = table_.fabric.jitter(flow.legs[hop].node->spec.jitter);
+  job.allowance_us = std::max(simulator::draw_jitter(profile, kMaxMiss), micros(timers::kTickSlack));
   Queue& queue = queues_[flow.path[hop + 1]];
   queue.look_us = now_.plant;
   job.standing = standing;
@@ -126,12 +128,13 @@ bool LaneStarts::has(NodeIndex node, const Depart& ticket) const {
   return std::any_of(first, end, [&](const auto& one) { return one.second.task.is_of(ticket.held.frame); });
 }
 
-// A frame that is due keeps its claim while its booking leaves it time to spare.
+// A frame that is due keeps its claim while its booking leaves it time to spare. It then starts in the slots of those
+// after it, so that time counts only as far as they all allow for their node's delays.
 Micros LaneStarts::stands_until(const Job& job) const {
   const Depart& task = job.task;
   const Micros own_us = job.lengths.front() * table_.slot_us();
   if (job.standing == Standing::late) return task.of_use_us - own_us;
-  return task.start_us() + std::max<Micros>(0, task.until_us - task.held.due_us) +
+  return task.start_us() + std::clamp<Micros>(task.until_us - task.held.due_us, 0, job.allowance_us) +
          std::min(kTimersLateness, own_us / 2);
 }
 

@@ -54,6 +54,7 @@ class LaneStarts {
     std::string program;
     std::vector<std::int32_t> lengths;  // in slots, for each number of frames that it may be called with
     Micros excess_us = 0;               // by which it is known to take longer
+    Micros allowance_us = 0;            // for its node's delays
     Standing standing = Standing::ahead;
     bool is_crowded_out = false;  // it has waited for a call that overran
 
