@@ -55,7 +55,7 @@ With the planner that has levels, on seed 301 (`deployed.py --variants one-tree 
 
 On `conveyors` the assigned trees cost 2%. Our guess is that a device which is sent the longer way round needs more memory than the estimate's fixed lag shows.
 
-## Open: one spine can cut a device off from all its hosts
+## One spine can cut a device off from all its hosts
 
 In `halls`, more than half of the devices reach their hosts in both rooms through one spine, so that spine or its room takes them all. We tried a cost of four links for each switch or zone on all of a device's ways.
 
@@ -66,6 +66,45 @@ In `halls`, more than half of the devices reach their hosts in both rooms throug
 
 That is too little for its price, so it is not in the product. The derived trees are the limit. There are eight, and in a tree at most three of the twelve halls' switches can have more than one uplink.
 A cure needs a tree that is rooted at each hall's switch, together with that cost. The derived trees may never change, so `assign` would have to add further ones, and the plant's owner would have to ask for that.
+
+## Losses
+
+A lost room of the campus revoked 44% of its chains, and a core switch 81%. All counts here are from `schedule`, on seed 701 unless a line says otherwise.
+
+**The room lacks neither hosts nor rate, but memory.** Its 80 Gbit/s go over four trunks of 36 into the next buildings. With endless memory its two rooms revoked 11 and 110 chains, in place of 352 and 377. With cameras that state a `send_window_us` of 0 they revoked 125 and 130.
+
+Spares were spread by rate alone, so each of those trunks had 20 inputs. Now `port_loads` also keeps what the loss of each zone changes, and a spare's way is priced by that backlog.
+
+| Revoked in two rooms of the campus | |
+|---|---|
+| Spares by rate | 362; 375 |
+| By backlog, with all of the room's traffic and little weight | 363; 411 |
+| With twice the weight of the usual load, and 0.4 of the traffic, since overfull ports all look alike | 303; 345 |
+| With 0.3, and a burst that grows with each link | 298; 331 |
+| **With a fifth of that weight in the choice of a tree, and none if the hosts are stated** | **295; 358** |
+
+The last row gives some back, since the usual load comes first: with the full weight, the outside plant held 1,345 chains in place of 1,422. A room of `halls` now revokes 319 in place of 353, and one of `rooms` 407 in place of 772.
+An overfull port now costs no more than a full one. Before that, devices of `conveyors` were sent all round their rings. Giving a busy sink its relief host in both rooms gained nothing.
+
+**The switch needs further trees,** which `--more-trees` adds. Each cell gets a tree in which its two uplinks lead to half of the nearest servers each, and each host keeps off the switches that the others need.
+
+| Revoked of displaced | Derived trees | With more | Trees added | Chains held with them |
+|---|---|---|---|---|
+| `campus`, a door switch | 432 of 534 | 22 of 428 | 25 | The same |
+| `halls`, a hall's switch; a spine | 242 of 421; 292 of 890 | 4 of 287; 114 of 757 | 132 | The same |
+| `rooms`, a hub; a door | 171 of 171; 285 of 537 | 24 of 124; 93 of 752 | 92 | The same |
+
+| What went wrong first | Cure |
+|---|---|
+| Trees that join all switches took a plan on `halls` from 0.8 to 3.6 ms, since the router keeps a way for each. | Branches without a server or one of the tree's own devices are left out: 1.2 ms. |
+| All cells broke their ties alike, and used half of the core's trunks. The campus held 2,019 chains of 2,936, and `halls` 1,219. | Each cell breaks them by its number. |
+
+It is off by default, since a plant's derived trees are promised to stay as they are, and every switch and host must be set up for the new ones.
+
+## Time
+
+The whole campus takes 9 s of processor time, where it took 13 on the same busy machine. A device looks only at the nearest 100 servers in three zones, and one with small messages is placed twice.
+We did not spread it over the cores: each choice depends on all before it, so threads would have to change the result or guess ahead.
 
 ## The rules in 0.7.0
 

@@ -75,7 +75,7 @@ Two hosted rooms half a second apart, on the busy machine and seed 9101, settled
 - **Plans made ahead are not built,** and those two cases and the aim of 0.4 s show that they are needed. They would cost one pass for each room, which is 2 to 3 core-seconds, on each controller that may lead. A task can already bring a draft, which is kept if it fits.
 - **The ledger takes 0.4 ms for each repair across passive switches,** so a room's entries alone need 0.4 s of the decider.
 - **A chain is still published at each of the three verdicts.** That is half of the decider's time in `halls-67`.
-- **A core switch cuts most of its devices off from all their hosts** ([N2348](assign.md#open-one-spine-can-cut-a-device-off-from-all-its-hosts)). With the new `assign`, more chains passed the switch that we failed. We did not fail its twin.
+- **A core switch cuts most of its devices off from all their hosts** ([N2348](assign.md#one-spine-can-cut-a-device-off-from-all-its-hosts)). With the new `assign`, more chains passed the switch that we failed. We did not fail its twin.
 - **A solve has one thread, and books every later repair again.** On a hosted room it seldom ends before the fixed time does.
 
 ## The rules in 0.7.0

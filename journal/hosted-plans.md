@@ -100,8 +100,7 @@ These have processor time booked. At 5% the plants with room lose at most 1%, bu
 
 ## What stands in the way
 
-- **`conveyors`.** Of a port's 16 kB, a ring cable's jitter takes 7 and two frames take 3, before any chain's burst. We worked out a bound on both classes together for its fullest ports. It spares at most an eighth of their memory, so we did not build it.
-- **Shared memory** is the sum of the ports' worst cases, though the cables cannot fill all ports at once. With half as much again, central holds 1,439 with slow chains first. A joint bound is the next thing to try.
+[A later entry](port-limits.md) has that, with the bounds that we had left untried here.
 
 ## The rules in 0.7.0
 
@@ -118,7 +117,7 @@ time that passes, and to the ladder its sender's stall is one more jitter.
 A segment without headroom stops the levels of its ports and of all ports before them. So it is a last resort, and in a plant with more than 64 devices a new chain is refused instead.
 
 In such a plant all searches of one plan share a `Budget`, of one search for each of the chain's ends. A stretch that has held one search up is not tried with other hosts of the other ends.
-If all stretches are full, one search on the empty plant is the whole explanation. `remedy` adds what only the plant's owner can mend.
+After one failed search, or for a graph, the stretches are first tried together at their least rates. If all are full, one search on the empty plant is the whole explanation, and two tell a lack of headroom. `remedy` adds what only the plant's owner can mend.
 
 Releases move the levels only before the next plan or checked booking, so a trial that takes grants out and puts them back costs little.
 

@@ -152,7 +152,8 @@ def losses(form: Form) -> dict[str, list[str]]:
 
 def with_more_trees(form: Form, folder: Path) -> Form:
     bare = Form({key: value for key, value in form.plant.items() if key != "trees"}, form.chains)
-    files = save(with_nodes(bare, lambda node: {key: node[key] for key in node if key not in ("host", "class")}), folder)
+    bare = with_nodes(bare, lambda node: {key: node[key] for key in node if key not in ("host", "class")})
+    files = save(bare, folder)
     run(BIN, "assign", *files, "--hosts", 3, "--more-trees", "--out", files[0])
     return load(folder)
 
@@ -163,7 +164,8 @@ def lose(name: str, form: Form, folder: Path) -> Iterator[str]:
         with scenario.open("a") as file:
             print(json.dumps({"at_ms": 1, "op": "fail", "how": "kill", "nodes": nodes}), file=file)
         report = json.loads(run(BIN, "schedule", plant, scenario, "-o", "json"))
-        yield f"  {name:12} {report['admitted']:6}, without {what}: {report['revoked']} of {report['displaced']} revoked"
+        yield (f"  {name:12} {report['admitted']:6}, without {what}: "
+               f"{report['revoked']} of {report['displaced']} revoked")
 
 
 def describe(name: str, held: Held, whole: Held) -> str:
@@ -193,7 +195,7 @@ def main() -> None:
     parser.add_argument("--cycles", type=int, default=0,
                         help="also check the deployed ledger from outside, and play so many cycles packet by packet")
     parser.add_argument("--losses", action="store_true",
-                        help="also count the chains that a lost room and a lost core switch revoke; this can take minutes")
+                        help="also count what a lost room and a lost core switch revoke; this can take minutes")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keep the files in DIR/FAMILY-SEED/FORM")
     args = parser.parse_args()

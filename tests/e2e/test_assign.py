@@ -34,9 +34,10 @@ def two_cores(cells=4):
     cables = [(f"{kind}{n}", f"core{core}") for kind in ("cell", "rack") for n in range(cells) for core in range(2)]
     cables += [(f"{end}{n}", f"{at}{n}") for end, at in (("gpu", "rack"), ("cam", "cell"), ("plc", "cell"))
                for n in range(cells)]
+    names = sorted({name for cable in cables for name in cable})
     return {"cycle_us": 20_000, "slot_us": 125,
             "links": [{"id": f"{a}-{b}", "a": a, "b": b, "mbps": 1000} for a, b in cables],
-            "nodes": [{"id": name, **kinds.get(name[:-1], {"kind": "device"})} for name in sorted(set(sum(cables, ())))]}
+            "nodes": [{"id": name, **kinds.get(name[:-1], {"kind": "device"})} for name in names]}
 
 
 def node(plant, name):
