@@ -28,16 +28,30 @@ Displacements in the first 4 s, on four cores, one run for each seed:
 The first try failed because that wait runs on the leader's clock. A witness reported a silence and then stalled itself, so it could not take the report back. And once one suspicion is old enough, all others pass with it.
 What was left after the second was a stall at one end of a link followed by one at the other.
 
+## How long the warning lasts
+
+It was 5 s at first. But a load stalls hosts too, so the first failure after one [took 56 ms longer](bugs/n2593-longer-outage-after-a-load.md).
+
+| Option | Why or why not |
+|---|---|
+| A fixed second | Hosts that are behind no longer warn. So the last calm ones would often stall with no warning in force. |
+| Hosts that are behind renew a short one | It needs more words from just the agents that are short of time. Rare stalls of calm hosts would still fall between the warnings. |
+| **For 0.5 s more than the surprises have gone on, and at most 5 s** | Chosen. A burst is soon forgotten, and lasting noise gets the whole 5 s. It takes one more date in the evidence. |
+
+Seeds 1 to 12 then displace 32, 44, 0, 0, 138, 0, 0, 0, 0, 0, 0 and 0 of 225 chains, all in the first 5 s. Seed 1 gave 26, 26 and 0 in three more runs.
+
+**The earlier figures had been flattered.** The script starts its stalls 2 s after its cluster, whose own start had armed the 5 s. With the old rule, seed 1 displaced none in three runs. After a calm start of 7 s it displaced 0, 15 and 15.
+
 ## What is left
 
-In 2 of 12 runs an alarm passed at 44 ms, within the first 0.12 s, with no warning in force yet. No rule can tell that from a death, so N2305 stays open for the very first stall.
+**The first stalls after a calm time.** In seed 1, three hosts stop within 10 ms of each other, and the first is back after 42 ms. Until then, that is just what the failure of several nodes looks like, and the aim is to act on that after 44 ms.
+No stall has ended by then in seeds 2 and 5 either. Witnesses could report shorter silences, and those that began at different times could warn. That would not help seed 1, and was not built. So N2305 stays open.
 
-**The cost.** For 5 s after a surprise anywhere, a real failure is suspect after 100 ms instead of 44 or 58. A large plant whose calm hosts surprise more often than that always waits so long. Each silence that lasts 100 ms also costs one more heartbeat to all controllers.
-None of this has run on separate machines.
+**The cost.** While the warning holds, a real failure is suspect after 100 ms instead of 44 or 58. A large plant whose calm hosts surprise every few seconds always waits so long. Each silence that lasts 100 ms also costs one more heartbeat to all controllers.
 
 ## The rules in 0.7.0
 
 A host that is short of processor time can stall its agent for many times as long as it has so far. So an agent adds up how late its ticks are, and for how long the packets on all its links are held up together. It says in its heartbeats that its host
 is **behind** once it has lost 60 ms more than 1% of its time (`agent/lost_time.h`). One stall alone is never enough, and the host has caught up after at most 30 s without one.
 
-A host's first long stall looks just like its death, but hosts begin to stall together. So an agent that is not behind tells at once of a tick that is 15 to 250 ms late: a **surprise**. It then counts as behind for 270 ms.
+A host's first long stall looks just like its death, but hosts begin to stall together. So an agent that is not behind tells at once of a tick that is 15 to 250 ms late: a **surprise**. It then counts as behind for 270 ms. The leader waits 100 ms for all hosts, for 0.5 s more than the surprises have gone on, and for at most 5 s after the last.

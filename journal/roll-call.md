@@ -246,4 +246,5 @@ when the controller has read heartbeats that were sent 300 ms after the last ans
 
 Meanwhile links are judged as usual and their chains are repaired, but nothing becomes `failed`. An agent that has yet to answer keeps its
 condition until 900 ms after the last answer. If all its neighbours miss it, it is `unreachable` until then. If it was the agents that were away, it fails as soon as its neighbours' word is final. A node that was
-silent already is judged as soon as the roll call ends.
+silent already is judged as soon as the roll call ends. So is one across passive switches that a restarted controller has never heard, and to which no path is open.
+If every one of its ways is reported silent, its chains leave it even before then.

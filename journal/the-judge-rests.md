@@ -45,7 +45,7 @@ So the kernel alone takes 19 µs, and no tuning of ours reaches the aim.
 
 - **Letting beats gather for 1 ms** went from 1.32 to 1.26 cores. I had expected a third, but the time goes to each connection's cold memory, and not to the wake-ups. It also widens the bounds on an agent's clock. Not kept.
 - **Answering every third beat** was not built. An agent would notice a dead controller 200 ms later, and the two seconds have 80 to spare. Relays rest on each answer too.
-- **Sealed datagrams, read and sent by the hundred,** have no state for each connection in the kernel. That is the way to the aim, by estimate. It needs another port, and a rule that an answer counts only once the news before it has come.
+- **Sealed datagrams, read and sent by the hundred,** have no state for each connection in the kernel. They were [built later](beats-by-postcard.md).
 
 **While it is awake,** the judge goes through all that is amiss, and not only the latest change: 8 ms a judgement with a dead room of 55 servers. One program that fails its frames makes it review all programs.
 

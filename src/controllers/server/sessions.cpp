@@ -208,6 +208,7 @@ Sessions::~Sessions() { stop(); }
 
 void Sessions::take_postcards_at(const net::Address& address) try {
   std::vector<net::Letterbox*> boxes;
+  boxes.reserve(shards_.size());
   for (const auto& shard : shards_) boxes.push_back(&shard->letterbox);
   net::Letterbox::open_all(boxes, address);
 } catch (const std::runtime_error& error) {
