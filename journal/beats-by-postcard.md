@@ -28,7 +28,7 @@ The follower's `agents` threads, with 3,932 light agents and one controller down
 
 A thread that is busy anyway pays for fewer wake-ups, on streams too. So the gain is smaller on a starved controller than on an idle one.
 
-@FULL@
+With 15,000 agents on an idle machine and 7 cores for each controller, the follower's `agents` threads took 1.65 cores, and 1.97 while the host withheld time. Its `controller` thread took 0.08 and 0.11, and the leader's `agents` threads 0.65 and 0.71.
 
 ## A loop that we built ourselves
 

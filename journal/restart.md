@@ -51,9 +51,28 @@ This host's OpenSSL settings put P-384 first, whose exchange takes 0.65 ms for e
 **Both aims are missed.** The campus has no hosted devices here, since light agents have no programs and start no hosted repair. In its third run, some chain was revoked; why is not traced.
 On the site, the start of all agents together took 36 and 45 s until each had its table, against 14 to 18 s in release 0.6.0. A second run of its restart did not end in the time that it was given.
 
+## No lease for a server that all its witnesses miss
+
+A dead server was given up 0.9 s after the last agent had come back, since it might be standing in line. With cables that costs nothing, since their verdicts move the chains. A way has no verdict while only one end speaks.
+So now the word of all its witnesses counts for the node. If its dead neighbours cannot speak, that holds from the end of the roll call, 0.3 s after the last answer.
+
+On the passive campus, with three controllers that share six cores, five or six servers' chains were displaced within 0.12 s of the last agent's first connection, in three restarts. Before, it was 0.9 to 1.0 s later. None was revoked.
+
+## 15,000 agents again
+
+With [postcards](beats-by-postcard.md), on an idle machine. Seconds until the last.
+
+| Cores of each controller; of all agents | They start together: tables | Restart as 40 servers fail: a connection; the chains run | Dials of the start, for 45,000 connections |
+|---|---|---|---|
+| 7; 11 | 13.4; 14.3 | 16.9; 17.0, and 20.6; 21.1 while the host withheld time | 189,000; 143,000 |
+| 5; 17 | 9.3 | 11.3; 12.2 | 91,000 |
+
+**It is quicker with fewer cores for the controllers,** so the benchmark's own agents are its limit. They shake hands 45,000 times, and each dial that runs out of time costs them another key.
+
+The collapse of N2594 did not come back, in these runs or with 3,932 agents and a single core for each controller. The old program bore that too, so its cause is still not known.
+
 ## What stands in the way
 
-- **A dead server is given up 0.9 s after the last agent has come back,** since until then it may only be standing in line. That is now the whole of the campus's time: about 1.1 s for the handshakes, then that wait, and 0.1 s for the repairs.
-  The handshakes run at niceness 10, which was right while loading took longest. It may be wrong now.
+- **A handshake costs a controller 4.0 to 4.5 ms** in these runs, against 2.2 in memory. So 15,000 first ones need 3.1 s of 21 cores, which also load the ledger. Agents on their own machines might just meet the 5 s, but no run shows it.
 - **The decider and the planners begin to load only when the controller has.** They could all start from the decoded tables at once.
-- **15,000 first handshakes take 33 core-seconds** in the controllers, and no verdict is final before the last. The benchmark's agents need three times that for their side of all connections, on the same machine. So it cannot tell the product's limit from its own.
+- **A room that is lost during a restart** had 0 to 11 chains revoked in five runs on few or busy cores, and none in one run without a restart (N2461). Some found no room, and for others it opened after their time was up. Two thirds of the handshakes run beside that repair.
