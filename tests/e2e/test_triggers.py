@@ -217,8 +217,8 @@ class Planning(harness.TestCase):
                             *({"id": name, "kind": "edge", "lanes": 1, "jitter": "host"} for name in servers),
                             *({"id": name, "kind": "device", "host": servers, "jitter": "host"}
                               for name in [*devices, "plc"])],
-                  "links": [{"id": f"to-{name}", "a": "sw", "b": name, "mbps": 10_000 if name in servers else 1000}
-                            for name in [*servers, *devices, "plc"]]}
+                  "links": [{"id": f"to-{name}", "a": "sw", "b": name, "mbps": mbps}
+                            for names, mbps in ((servers, 10_000), (devices, 1000), (["plc"], 100)) for name in names]}
         chains = [{"id": name, "attached": True, "source": name, "sink": "plc", **spec} for name in devices]
         self.files = self.write("plant.json", layout), self.folder / "ledger.json"
         harness.run("schedule", self.files[0], self.write("chains.json", chains), "--ledger", self.files[1],

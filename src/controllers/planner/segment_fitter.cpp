@@ -45,6 +45,13 @@ Micros crowd_us(const Plant& plant, std::span<const Leg> legs, const PortDraw& d
   return us;
 }
 
+// A manifest makes a small result several times larger, and many photo-eyes may have one PLC on a slow cable.
+Micros manifests_us(const Plant& plant, const Spec& spec, const PortDraw& draw) {
+  constexpr std::int64_t kManifests = 12;
+  if (plant.nodes()[plant.to(draw.port)].kind != NodeKind::device) return 0;
+  return kManifests * with_manifest(spec, 0) * plant.timing().slot_us / plant.capacity(draw.port);
+}
+
 }  // namespace
 
 SegmentFitter::SegmentFitter(const Topology& topology, PortRoom& room, Placer& placer, Effort& effort)
@@ -121,7 +128,8 @@ void SegmentFitter::measure(Draft& draft) {
     draw.port = (*route_)[leg].resource;
     const Queues::Fill fill = room_.fill_with(draw);
     const Micros level_us = level_for(fill.stay_us[draw.queue_class]);
-    const Micros full_us = std::max(room_.full_level_us(draw), level_us + level_us / 4);
+    const Micros full_us =
+        std::max(room_.full_level_us(draw) + manifests_us(plant_, *spec_, draw), level_us + level_us / 4);
     if (!room_.fits(draw, fill)) {
       draft.blocked = {leg, draw.rate, fill};
     } else {
