@@ -230,6 +230,18 @@ TEST(AbortHeardLate, TheFramesSinceCountForTheNewDuty) {
   EXPECT_EQ(counted.lost, 0);
 }
 
+TEST(EndedDuty, N2740CountsAgainIfItHadNotBegunAndItsRetireIsCancelled) {
+  constexpr std::int32_t kPeriod = 10 * kMillisecond;
+  Sinks sinks;
+  sinks.keep_only({}, 0, 0);
+  sinks.expect({.generation = 1, .spec = share(chain_spec("c")), .grant = grant_on(kEdgeA)}, 0, 0);
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, 0);
+  sinks.end({"c", 1, kSecond - kPeriod});
+  sinks.begin({"c", {1, kPlc, kPeriod, kPeriod, kSecond}}, kPeriod);
+  for (Micros now = kSecond; now < 3 * kSecond; now += kPeriod) sinks.arrive({1, 0}, now, protocol::Fate::on_time, now);
+  EXPECT_EQ(sinks.tallies(3 * kSecond + kPeriod, kNever).at(0).on_time, 200);
+}
+
 TEST(EndedDuty, IsNotCountedAgainWhenItsVersionGetsAGrantAndATableRepeatsIt) {
   constexpr std::int32_t kPeriod = 10 * kMillisecond;
   Sinks sinks;

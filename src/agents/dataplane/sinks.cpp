@@ -174,6 +174,10 @@ void Sinks::begin(const protocol::BeginDuty& message, Micros now) {
   // A restored ledger may come to a generation again that it had ended for being ahead of the backup.
   if (std::exchange(account.is_in_doubt, false) && !account.logs.empty() && account.open_log() == nullptr)
     close(account, now);
+  // A duty that was ended before it began may be given again, when that end is taken back.
+  if (!account.logs.empty() && start_of(account.logs.back()) == message.duty.from_us && account.logs.back().ended() &&
+      !account.logs.back().covers(message.duty.from_us))
+    account.logs.pop_back();
   const auto known = std::ranges::find(account.logs, message.duty.from_us, start_of);
   if (known != account.logs.end()) return known->follow(message.duty);
   name(account, message.chain, message.duty);
