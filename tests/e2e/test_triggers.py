@@ -240,6 +240,19 @@ class Planning(harness.TestCase):
         self.assertTrue(list(check_ledger.faults_of(json.loads(self.files[0].read_text()), ledger)))
         harness.run("verify", self.files[0], self.write("spoilt.json", ledger), expect=1)
 
+    def test_one_lane_holds_the_seats_of_a_pool_of_1848_cameras(self):
+        pool = ROOT / "examples/pool"
+
+        def seats(cameras):
+            return subprocess.run([sys.executable, "-B", pool / "seats.py", pool / "seat.json", "--gap-us",
+                                   "1000000", "--cameras", str(cameras)], capture_output=True, text=True)
+        self.assertEqual([len(json.loads(seats(cameras).stdout)) for cameras in (4, 1848, 1849)], [1, 16, 17])
+        self.assertIn("1 to 1,000,000 cameras", seats(0).stderr)
+        ledger = self.folder / "ledger.json"
+        harness.run("schedule", pool / "plant.json", self.write("seats.json", seats(1848).stdout), "--ledger", ledger)
+        self.assertEqual(len(json.loads(ledger.read_text())["chains"]), 16)
+        harness.run("verify", pool / "plant.json", ledger)
+
     def test_a_longer_path_gets_a_shorter_standing_period(self):
         held = self.held(1, 300_000, bytes=5_000_000, deadline_us=150_000, trigger={"min_gap_us": 3_600_000_000},
                          stages=[{"program": "m", "wcet_us": 15_000, "out_bytes": 16}])
