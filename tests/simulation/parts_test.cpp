@@ -433,7 +433,7 @@ TEST(TriggeredCamera, AHostThatGetsTheSinkBackRepeatsNothingThatTheOtherHasTold)
 }
 
 // A false alarm may give the sink to its other host for a few instances.
-TEST(TriggeredCamera, N2584APauseOfTheSinksHostLosesNoCountIfTheChainKeepsItsGrant) {
+TEST(TriggeredCamera, N2584APauseOfTheSinksHostLosesNoCountUnlessTheOtherTellsAPart) {
   std::size_t kept = 0;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
@@ -441,16 +441,16 @@ TEST(TriggeredCamera, N2584APauseOfTheSinksHostLosesNoCountIfTheChainKeepsItsGra
     plant.spec.trigger.min_gap_us = plant.spec.period_us;
     plant.admit(plant.spec);
     plant.run_parts(kSecond);
-    const GrantId grant = plant.status("c")->grants.front().id;
-    plant.breakdowns.inflict(Kind::pause, plant.heard().back().agent);
+    const NodeIndex host = plant.heard().back().agent;
+    plant.breakdowns.inflict(Kind::pause, host);
     plant.world.after(static_cast<Micros>(seed) * 25'000, [&] { plant.breakdowns.heal(); });
     plant.run_parts(4 * kSecond);
-    if (plant.status("c")->grants.front().id != grant) continue;
+    if (std::ranges::count(plant.heard(), host, &Parts::Heard::agent) < std::ssize(plant.heard())) continue;
     ++kept;
     EXPECT_EQ(plant.untold(), 0);
     EXPECT_EQ(plant.doubts(), 0);
   }
-  EXPECT_GE(kept, 4);
+  EXPECT_GE(kept, 6);
 }
 
 TEST(TriggeredCamera, OneHostOrTheOtherTakesEachPartOfABurstThatSpansAMove) { suffer_faults(Wiring::two_hosts, 5279); }

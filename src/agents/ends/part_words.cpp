@@ -15,7 +15,7 @@ constexpr std::size_t kMostCauses = 256;
 }  // namespace
 
 PartWords::PartWords(std::unique_ptr<Shelf> shelf, Micros began_us, const Moment& now)
-    : shelf_(std::move(shelf)), began_us_(began_us) {
+    : shelf_(std::move(shelf)), began_us_(began_us), counted_us_(now.plant) {
   const std::optional<Kept> kept = read_from<Kept>(shelf_.get());
   if (!kept || kept->told.until_us < now.plant - kPartsAreRemembered ||
       kept->told.until_us > now.plant + kLongestStandingPeriod)

@@ -64,7 +64,7 @@ class PartWords {
   };
 
   // In the present stint.
-  [[nodiscard]] bool has_told_none() const { return std::max(began_us_, counted_us_ + 1) <= first_us_; }
+  [[nodiscard]] bool has_told_none() const { return counted_us_ < first_us_; }
   [[nodiscard]] std::optional<std::uint64_t> told_of(const Manifest& manifest) const;
   [[nodiscard]] attachment::Cause cause_of(const Part& part) const;
   void resume(const std::optional<protocol::PartsTold>& handed_on);
@@ -79,7 +79,7 @@ class PartWords {
   Micros first_us_ = -kNever;      // of that one's stint
   Micros left_us_ = kNever;        // another host may have had the instances since, and no manifest has come yet
   Micros last_told_us_ = -kNever;  // these two are instances
-  Micros counted_us_ = -kNever;    // the last with which `place_` has counted a part
+  Micros counted_us_;              // the last with which a part may have been counted
   Micros open_from_us_ = kNever;   // the first that was told since the last manifest
   absl::btree_map<Micros, attachment::Cause> causes_;  // of the last of those
   std::uint32_t skipped_ = 0;

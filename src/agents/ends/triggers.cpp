@@ -59,6 +59,7 @@ void Triggers::keep(const Camera& camera) {
 void Triggers::expect(const Flow& flow, std::size_t place, Micros first_turn_us) {
   Camera& camera = camera_of(flow, place);
   camera.first_turn_us = first_turn_us;
+  camera.doubted_us.reset();
   if (camera.last.name_us < now_.plant - kOutlastsTurns) camera.spec = flow.holding.spec;
   if (const auto before = unexpected_.extract(key_of(flow, place))) {
     for (const Micros taken_us : before.mapped()) camera.line_up(taken_us);
@@ -83,6 +84,7 @@ void Triggers::open(const Flow& flow, const Frame& frame, Micros until_us, std::
                           .subject = {flow.grant().chain, flow.holding.generation, camera.device, {Check::source}},
                           .waiting = {frame}});
   camera.last = instance;
+  camera.doubted_us.reset();
   // The next turn comes at this one's release. If that is another host's, so are the frames from then on.
   const bool is_last = !stints_.window_of(camera.spec->id, {camera.device, true}, frame.release_us + flow.period_us);
   host_.announce_pushes({Role::source, flow.places[frame.hop].node->spec.id, camera.spec->id},
@@ -190,11 +192,17 @@ void Triggers::answer_pushes() {
 }
 
 void Triggers::answer_push(Key key, Camera& camera) {
-  if (now_.plant < camera.asked_us + kLongestDoubt && stints_.is_unsure_of(camera.spec->id, {camera.device, true}))
+  const bool is_unsure = stints_.is_unsure_of(camera.spec->id, {camera.device, true});
+  if (is_unsure) camera.doubted_us = now_.plant;
+  // An agent that has lost its grant meanwhile hears of no later stints. If it has not, an overdue turn comes at once.
+  const bool lacks_turn = camera.doubted_us && stints_.has_several_hosts(camera.device) &&
+                          now_.plant > std::max(camera.last.name_us, camera.first_turn_us) + kLateTurn;
+  if (now_.plant < camera.asked_us + kLongestDoubt &&
+      (is_unsure || (lacks_turn && now_.plant < *camera.doubted_us + kLateTurn)))
     return unanswered_.push_back(key);
   attachment::Push push = *std::exchange(camera.asked, std::nullopt);
   const attachment::Program source = push.source;
-  const std::optional<Stints::Window> window = window_for_push(camera);
+  const std::optional<Stints::Window> window = lacks_turn ? std::nullopt : window_for_push(camera);
   if (!window) return host_.answer_push(source, Uptake::not_running);
   count_in(camera, *window);
   const Micros taken_us = trigger_of(push);

@@ -71,7 +71,8 @@ class Triggers {
     Micros counted_us = -kNever;            // its series has all the camera's parts until then
     std::optional<attachment::Push> asked;  // that awaits its answer
     Micros asked_us = 0;
-    SpecPtr spec;  // of its last turn, or else of the first
+    std::optional<Micros> doubted_us;  // a push has waited for the stints until then, and no turn has come since
+    SpecPtr spec;                      // of its last turn, or else of the first
     PartQueue queue;
     std::deque<Turn> turns;  // those that are open, and the last before them
     Instance last;
