@@ -20,4 +20,15 @@ A stored chain without it now shows `"readmit": false`. Otherwise its status, an
 | The six orders, on real processes with default specs | Five end with 8 of 8 chains giving results. In the sixth one controller stays dead, and the others wait for it as before. |
 | `PowerCycle` in `tests/simulation/power_cycle_test.cpp`: all controllers, agents, switches and kinds of program off and on in random orders, on both kinds of switch | In 600 of 600 seeds, every chain runs and is protected 15 s after the last part. The test keeps 40. |
 
+**The dead controller stays a wait.** Two controllers that have just started cannot tell their disks from old copies, so they cannot know that the third holds no newer decision. Each way round that was set aside:
+
+| Option | Against |
+|---|---|
+| Go on with a majority after a minute | It is `recover --accept-data-loss` with nobody to accept that. A confirmed chain could vanish without a word. |
+| Trust a disk by its inode and birth time, as `recover` does | That needs the same boot too, since a machine's snapshot keeps both. |
+| Ask the agents for their revisions | A client is told that a change is saved before any agent has it. |
+| Agents keep their grants on disk, and resume alone | It needs a plant time with no controller, and a rule for agents whose disks are of different revisions. That is the way that could work, and it is a design of its own. |
+
+A controller with an empty directory, on any machine, ends the wait.
+
 **A wrong guess.** I expected to change many tests. None had counted on a revoked attached chain staying out once it could run again.

@@ -44,6 +44,7 @@ The figures for 0.6.0 are those of the tester that reported the problem, which i
 - **Both hosts refused the last part of a burst that spanned a planned move,** in 1 of 1,800 runs. Each went by its own queue, and the new host's was empty. Now each counts all pushes, also those that it refuses. Then 3,200 runs passed, 2,400 of them with two hosts.
 - **A trial at first committed after 3 s with no part,** and the checker had an excuse for that. It broke the promise that nothing untried is committed: with a part every 57 s, nearly every broken model would have been kept. We had applied the rule for repairs to trials.
 - **`apply` sent the reader's first guess as if its user had stated it,** so admission never shortened it. Each of our plants had fitted that guess, and the tests of the search had used the API.
+- **The twelfth photo-eye was lost to a later change of the planner,** and no test noticed, since its PLC had a faster cable than the benchmark's. Eleven results with their manifests filled the allowance on 100 Mbit/s. A device's port now has headroom for twelve manifests more. Allowing for them as a crowd gained nothing, since a tight chain has no slack left for that.
 - **Words about the path kept their place in the order.** Behind a result that `deliver_at_us` holds for seconds, they came as late, and the silence looked like a lost path. They now follow arrivals.
 
 ## What stands in the way

@@ -1,0 +1,62 @@
+# One word for each part
+
+**The problem.** A gate that counts its words must know when it has missed one. An [outside check](outside-check-of-rings-and-triggers.md) found parts that `push` had taken, and that got neither a word nor a count. An agent's pause of 0.12 s was enough (N2584).
+So were its death, and a failure that took a device to another host (N2560). Some counts came seconds late, where nothing was missing, and two hosts could take the same part.
+
+Each case had the same cause. Somebody forgot a count, or could not compare two, and went on as if nothing were missing.
+
+**The rule.** A part has a number in a series, and each link of the way compares that with the last number that it has passed on. The difference is told by name or as `skipped`. Where two numbers cannot be compared, the word has `may_have_skipped`.
+
+| Link | Its count | It goes on | It is unknown |
+|---|---|---|---|
+| The camera's agent | One series for each stint, in each manifest | Through a restart, from a shelf that is written before `push` returns. Across a planned change of host, since the last manifest says where its series ends, and the next where it begins. | After any other change of host, or a loss of power |
+| The sink's agent | The last series and number that it has told | Through a restart, from a shelf, if the PLC has one host. Across a change of host, since the former one hands it on in the hosts' pact, once its program has taken the last word. | If that has not come by the new host's first manifest |
+| The sink's program | Each word's place in its agent's run of words | The SDK subtracts. So it also counts the words that it dropped with a dead agent or an ended lease. | In a new process |
+
+A host takes a push only if it is sure of an instance for it. After a stall, the push waits until the agent knows whether the camera is still its own.
+
+## What it gains
+
+`tests/faults/triggered_line.py` has nine chains on a ring of passive switches, with real processes on loopback, on a busy machine. Six have two hosts for each device. Its faults are kills and pauses of agents and programs, drains and new specs.
+
+| 60 faults | Parts taken | Words | Counted as skipped | Missed where the sink was told so | Violations |
+|---|---|---|---|---|---|
+| Before, seed 2 | 9,765 | 9,545 | 10 | | **87**; two were parts that two hosts took |
+| Now, seed 2 | 9,339 | 9,063 | 113 | 158, at 90 words | 0 |
+| Now, seed 3 | 9,937 | 9,678 | 127 | 126, at 64 words | 0 |
+
+In those two runs a count went on at a sink's next host 74 times. A host that cannot be sure of its camera now refuses a part, so about 4% fewer were taken in the same faults.
+
+The simulation checks the same rule with `--triggers`.
+
+## The choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the source's count lives | In its program; on its agent's shelf | The shelf. It needs no new record on the socket, and outlasts the program too. With two hosts there are two programs, so a program's count would not cross a change of host either. |
+| Where the sink's count is compared | In its agent; in its SDK | Both. Only the program knows which words in its ring it read before the agent died, and only the agent hears of other hosts. |
+| What a restarted agent tells of earlier parts | Their tags, from the manifests; only their number | The number. A spare machine may have told them since the shelf was written, and a word twice is worse than a count. |
+| A false alarm that lends the sink to another host | Unknown; that host says that it told no part | The second. A pause of 75 ms is enough for such a stint, and it seldom gets a frame. |
+| A push while the host before may still serve | Take it, and tell a cause; refuse it | Refuse it. Otherwise both may take it, and the sink may hear of it twice. |
+| What `delivery` counts | Parts in place of cycles; parts beside them | Beside them. Cycles show an outage on a quiet line, and everything that judges a path reads them. A part that is late at its source is no longer a missed cycle, and its age goes into `too_old`. |
+
+## What we got wrong
+
+- **We took N2584 for a matter of stalls.** The trace showed a stint of 20 ms for the other host, from a false alarm. The first version called each of those unknown.
+- **A count that was handed on was used twice,** when a chain had a period for a while and then a trigger again. Five parts were told a second time, in one of the first 200 passive seeds.
+- **A late part that had taken a spare instance could pass a trial for its sink,** which had got only a cause.
+- **The first instance after an outage counted as missed,** since it carried the fate of the parts that had waited.
+
+## What stands in the way
+
+1. **A dead host takes along what it has told.** No other can know, short of asking the PLC. That is most of what is unknown.
+2. **A false alarm about a camera's host** gives the camera to another for a few instances. That one may take parts and never get a turn, so the sink is told that it is unknown. To know better, the first host would have to hold its next frame back until the other has answered.
+3. **A part that no host takes is in no count.** Its source hears that from `push`. Nor is one that a GigE camera saw while it was stopped, which only a counter in its tags shows.
+4. **A move to a later phase can still cost a part its result** (N2591). It has its word.
+5. **A periodic sink can still miss a word** when a host lags in such a short stint (N2592). That host may not speak after its window, since the next one's words would then come first.
+6. **A spare that is swapped in and out within a minute** leaves an old count on the first machine's shelf. `skipped` then also counts the parts that the spare has told.
+
+## The rules in 0.7.0
+
+`ends/triggers` begins a series when its camera comes from another host, and keeps it on a shelf. `ends/part_words` has the sink's count, and gives each word an `attachment::Place`. A run of places that begins with a count of 1 has an unknown number of parts before it.
+`HostPact::hand_on` carries a `PartsTold`, which holds only for the stint that begins where it ends.
