@@ -180,7 +180,8 @@ void Triggers::on_push(attachment::Push push) {
   }
   found->second.line_up(trigger_of(push));
   found->second.asked = std::move(push);
-  found->second.asked_us = now_.plant;
+  // One doubt holds up one push, so that the source does not fall behind.
+  if (!found->second.doubted_us) found->second.asked_us = now_.plant;
   unanswered_.push_back(key);
 }
 
