@@ -22,7 +22,7 @@ constexpr double kIdleWhenTight = 0.15;
 constexpr double kOwnWhenFull = 0.72;
 constexpr double kOwnWhenTight = 0.66;
 // An overloaded carrier still rests for the control side.
-constexpr double kFullThread = 0.8;
+constexpr double kFullThread = 0.88;
 
 // Of those cores, since the machine's start.
 std::optional<Micros> idle_time(const cpu_set_t& cores) {

@@ -23,6 +23,8 @@ constexpr std::int32_t kSlotUs = 100;
 constexpr std::int32_t kPeriodUs = 10'000;
 constexpr int kTurnsOfAFrame = 3;
 constexpr int kMessageEndsOfAFrame = 4;
+// A carrier that is as full as it may be booked spends half as much again on sleeping and on bells.
+constexpr double kWithWakeUps = 1.5;
 constexpr Micros kLongestWait = 5 * kSecond;
 
 // One cable joins the device, which has all sources and sinks, to the server.
@@ -257,7 +259,8 @@ class Trial {
 FrameCosts time_frames(const fs::path& folder) {
   const double together_ns = Trial(folder, false).time_frame();
   const double apart_ns = Trial(folder, true).time_frame();
-  return {std::min(together_ns, apart_ns) / kTurnsOfAFrame, (apart_ns - together_ns) / kMessageEndsOfAFrame};
+  return {kWithWakeUps * std::min(together_ns, apart_ns) / kTurnsOfAFrame,
+          (apart_ns - together_ns) / kMessageEndsOfAFrame};
 }
 
 }  // namespace hollowmere::self_timing

@@ -26,7 +26,7 @@ std::int32_t Machine::copiers() const { return std::clamp(millicores / 2'000, 1,
 
 const Machine& default_machine() {
   static constexpr Machine kDefault{.millicores = 8'000,
-                                    .turn_ns = 3'500,
+                                    .turn_ns = 5'000,
                                     .message_ns = 5'000,
                                     .parcel_out_ns = 5'000,
                                     .parcel_in_ns = 3'000,

@@ -6,7 +6,7 @@ from checker import specs
 from checker.ports import Cabling
 from checker.statuses import fallbacks, spec_of
 
-DEFAULT_MACHINE = {"cores": 8, "turn_ns": 3_500, "message_ns": 5_000, "parcel_out_ns": 5_000, "parcel_in_ns": 3_000,
+DEFAULT_MACHINE = {"cores": 8, "turn_ns": 5_000, "message_ns": 5_000, "parcel_out_ns": 5_000, "parcel_in_ns": 3_000,
                    "byte_out_ps": 200, "byte_in_ps": 200, "byte_copied_ps": 45, "packet_ns": 200}
 SHARE_OF_A_THREAD, SHARE_OF_THE_CORES = 0.55, 0.5
 LARGE_BYTES, FULL_PARCEL_BYTES, KEEP_ALIVES_A_SECOND, WRITES_A_SECOND = 128 << 10, 55_000, 100, 8_000
