@@ -303,6 +303,7 @@ bool Carrier::Parts::step(Micros now) {
     calls_.start_batches(now_);
     calls_.start_waiting(now_);
     do_chores();
+    if (!agenda_.has_due()) return true;  // they have dropped all that was
   }
   const Micros late_us = now_.plant - agenda_.next_us();
   report_.counters.worst_wake_us = std::max(report_.counters.worst_wake_us, late_us);
