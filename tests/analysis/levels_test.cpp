@@ -55,23 +55,36 @@ TEST_F(PortLevels, GiveTheSameVerdictWhateverWasBookedBefore) {
 }
 
 // N2760: a leader worked out most of a plant's levels afresh for each plan that had lost a race.
-TEST_F(PortLevels, ASparedRecheckIsMadeWhenTheSameWayIsOfferedAgain) {
-  int spared = 0;
+TEST_F(PortLevels, RationedRechecksCostLittleAndStillGiveTheSameVerdict) {
+  std::array<std::int64_t, 2> work{};
   for (std::int32_t rate = 1'500; rate < 2'800; rate += 10) {
     std::vector<GrantPtr> grants;
     for (std::uint32_t from = 0; from < 2 * kSwitches; ++from)
       grants.push_back(segment(from % kSwitches, 4, from < kSwitches ? rate : 200));
-    Occupancy used = with(grants);
-    for (; grants.size() > kSwitches; grants.pop_back()) used.release(*grants.back());
-    const GrantPtr last = grants.emplace_back(segment(0, 4, 1));
-    const GrantPtr exact = allowing(*last, stay_of(with(grants), *last));
-    used.levels().spare_first_rechecks(true);
-    if (used.book(exact)) continue;
-    ++spared;
-    used.release(*exact);
-    ASSERT_TRUE(used.book(exact));
+    const std::vector<GrantPtr> gone(grants.begin() + kSwitches, grants.end());
+    std::vector<GrantPtr> left(grants.begin(), grants.begin() + kSwitches);
+    const GrantPtr last = left.emplace_back(segment(0, 4, 1));
+    const Micros stay_us = stay_of(with(left), *last);
+    const GrantPtr too_tight = allowing(*last, stay_us - 1);
+    const GrantPtr exact = allowing(*last, stay_us);
+    for (const bool rations : {false, true}) {
+      Occupancy used = with(grants);
+      used.levels().ration_rechecks(rations);
+      for (const GrantPtr& grant : gone) used.release(*grant);
+      for (int race = 0; race < 20; ++race) {
+        ASSERT_FALSE(used.book(too_tight));
+        used.release(*too_tight);
+      }
+      work[rations ? 1 : 0] += used.levels().draws_followed();
+      for (const GrantPtr& grant : gone) used.book(grant);
+      for (const GrantPtr& grant : gone) used.release(*grant);
+      for (int tries = 1; !used.book(exact); ++tries) {
+        ASSERT_LT(tries, 1'000);
+        used.release(*exact);
+      }
+    }
   }
-  EXPECT_GT(spared, 0);
+  EXPECT_LT(2 * work[1], work[0]);
 }
 
 TEST_F(PortLevels, ATrialAgreesWithBookingAndChangesNothing) {

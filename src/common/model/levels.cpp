@@ -20,7 +20,7 @@ constexpr Micros kLevelsInADoubling = 16;
 constexpr Micros kLeastStepUs = 8;
 // No allowance covers this, so no level need go higher.
 constexpr Micros kTopLevel = kMaxQueueUs + 1;
-constexpr std::size_t kMostTurnedDown = 16'384;
+constexpr std::int64_t kOtherWorkForEachRecheck = 4;
 
 Micros step_at(Micros us) {
   return std::max<Micros>(static_cast<Micros>(std::bit_floor(static_cast<std::uint64_t>(us))) / kLevelsInADoubling,
@@ -234,24 +234,17 @@ void Levels::settle() {
   move(Way::down);
 }
 
-bool Levels::spares_recheck(ChainKey chain) {
-  const auto load = loads_.find(chain);
-  if (!spares_first_rechecks_ || load == loads_.end()) return false;
-  if (turned_down_.size() >= kMostTurnedDown) turned_down_.clear();
-  std::vector<ResourceIndex> ports;
-  for (const PortDraw& draw : load->second.draws) ports.push_back(draw.port);
-  return turned_down_.erase(ports) == 0 && turned_down_.insert(std::move(ports)).second;
-}
-
 // Whatever feeds a blamed port is blamed too. So those rise from nothing to the least levels, whatever the others are.
-void Levels::recheck(ChainKey chain) {
-  if (!has_shrunk_ || spares_recheck(chain)) return;
+void Levels::recheck() {
+  if (!has_shrunk_ || (rations_rechecks_ && draws_followed_ < recheck_paid_at_)) return;
+  const std::int64_t before = draws_followed_;
   for (const ResourceIndex port : std::vector(blamed(std::nullopt).ports)) {
     for (const QueueClass queue : kQueueClasses) set_level(port, queue, 0);
     touch(port);
   }
   follow_stale();
   settle();
+  recheck_paid_at_ = draws_followed_ + kOtherWorkForEachRecheck * (draws_followed_ - before);
 }
 
 std::optional<Obstacle> Levels::obstacle_to(ChainKey chain, std::span<const Flow> more) {

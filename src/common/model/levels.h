@@ -52,11 +52,10 @@ class Levels {
   void put_off_settling(bool puts_off) { is_put_off_ = puts_off; }
   // Around a loop, levels that should fall can keep each other up. That is safe, but depends on what was booked
   // earlier. This works out afresh all the levels that bear on a limit which is passed, so that the verdict does not.
-  // It follows a booking of that chain.
-  void recheck(ChainKey chain);
+  void recheck();
   // A recheck costs as much as a hundred bookings, and nearly always confirms that a plan has lost a race. While this
-  // is set, one is made only when the same ports are turned down a second time, as a planner would offer them again.
-  void spare_first_rechecks(bool spares) { spares_first_rechecks_ = spares; }
+  // is set, rechecks get only a fifth of the work on levels. Bookings that keep failing soon pay for the next.
+  void ration_rechecks(bool rations) { rations_rechecks_ = rations; }
   // The first limit that those further flows of the chain would pass. Leaves everything as it was.
   [[nodiscard]] std::optional<Obstacle> obstacle_to(ChainKey chain, std::span<const Flow> more);
   // How often a draw's lag has been worked out so far. That is most of the work of moving levels.
@@ -121,7 +120,6 @@ class Levels {
   };
   enum class Way : std::uint8_t { up, down, trial };
 
-  [[nodiscard]] bool spares_recheck(ChainKey chain);
   void unbook(Load& load);
   void follow_levels(Load& load, bool is_booked);
   void set_spare(Path& path, Micros spare_us);
@@ -151,8 +149,8 @@ class Levels {
   std::int64_t draws_followed_ = 0;
   bool is_put_off_ = false;
   bool has_shrunk_ = false;  // something has been taken away, so not all levels need be the least
-  bool spares_first_rechecks_ = false;
-  absl::flat_hash_set<std::vector<ResourceIndex>> turned_down_;  // chains' ports, for which a recheck was spared
+  bool rations_rechecks_ = false;
+  std::int64_t recheck_paid_at_ = 0;  // in `draws_followed_`
   absl::flat_hash_set<const Path*> overdrawn_;
   absl::flat_hash_set<ResourceIndex> overfull_;  // the ports that pass a memory or a listed time
   mutable std::optional<Blame> blamed_;

@@ -138,7 +138,7 @@ bool Occupancy::book(const GrantPtr& grant) {
       agent_loads_.add(*plant_, pointers_to(booked), 1);
       agent_loads_.add(*plant_, pointers_to(std::span(booked).first(booked.size() - 1)), -1);
       set_flows(*grant, booked);
-      if (rechecks_ && plant_->has_segments() && !is_within(*grant)) levels_->recheck(grant->chain);
+      if (rechecks_ && plant_->has_segments() && !is_within(*grant)) levels_->recheck();
       within = within && is_within(*grant);
     }
     if (!grant->seats.empty()) change_seats(seats_of(std::span(booked).first(booked.size() - 1)), seats_of(booked));

@@ -54,10 +54,10 @@ Effects Decider::advance(Micros now, Micros wall_us) {
 
 Effects Decider::decide(const Command& command, bool more_follow) {
   const std::size_t keys_before = ledger_.tables().decisions.end_position();
-  // To turn a grant down is always safe here. What another leader has taken must fit, so following spares nothing.
-  ledger_.occupancy_.levels().spare_first_rechecks(true);
+  // To turn a grant down is always safe here. What another leader has taken must fit, so following rations nothing.
+  ledger_.occupancy_.levels().ration_rechecks(true);
   Outcome outcome = ledger_.apply(command, more_follow);
-  ledger_.occupancy_.levels().spare_first_rechecks(false);
+  ledger_.occupancy_.levels().ration_rechecks(false);
   Effects effects = take_effects();
   Bookkeeping& books = effects.books;
   books.is_nominated = outcome.nominated.value;
