@@ -88,12 +88,9 @@ We tried a default in `GrantSearch::fit`. An unprotected, attached line first tr
 A late call must take no booked lane, and no result may come before its `deliver_at_us`, which a fifth of the attached specs have. 200 seeds had 65,000 punctual calls but only 93 late ones, so the unit tests carry most of that rule.
 The history checker holds each result against its release, its `deliver_at_us` and its booking.
 
-## What remains
+## What followed
 
-1. The default above, and a faster pace for hosted cameras while their ports have room.
-2. A small result's pacer rests for most of a period, so it can be only a little early or late. Twice the least rate would give it half a period.
-3. Protected chains, standbys and states' returns keep their booked times. A join that can do without an input never goes late.
-4. A grant on trial that is its chain's only one could go late too.
+[Spare time](spare-time.md) has the default, a quicker pace and protected chains, and says what remains.
 
 ## The rules in 0.7.0
 
@@ -102,7 +99,7 @@ A frame or a batch starts at another time if its declared time fits beside all r
 So work and claims never exceed a slot's capacity, a frame that comes in time finds its slots free, and every proof stands. A segment's rate is always booked, so there a message only keeps clear of the ones before and after it.
 
 - **Late frames.** One that has lost its claim carries its **lapse**: where it fell behind, and why. The sink's agent counts it by that if it is saved. Whichever agent drops it records that as the reason.
-- **Lanes.** A frame whose slots have begun waits for a late or overrunning call while its booking has time to spare, and is then a late frame (`dispatch/lane_starts.h`).
+- **Lanes.** A frame whose slots have begun waits for a late or overrunning call while its booking has time to spare, up to its node's allowance, and is then a late frame (`dispatch/lane_starts.h`).
 - **Overruns.** A job that keeps overrunning is charged its real time, and then forfeits its claim (`turns/conduct.h`).
 - **New grants.** Work in free room ends within 100 ms. A grant that comes meanwhile loses the frames whose slots that work still has, so it cannot count as running before its room is its own.
 - **Links** are judged as if each frame had left at its booked time. A stage is judged by the time that its booking allows it, also if a slower result is still of use.

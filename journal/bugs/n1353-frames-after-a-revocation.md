@@ -17,7 +17,7 @@ The path may also die too shortly before the end for the sink to have noticed. S
 **Words without frames.** That cost showed even for a chain that was retired before its first frame. A sink's agent now also hears when the sources have confirmed an end, and expects no frame that they cannot have taken by then.
 `OpenWords.N1353*` was marked before. A revoked chain's grants are gone before any confirmation, so it still has the 0.4 s, and `OpenWords.N1353Nor*` is expected to fail.
 
-**What stays of K11.** A path that dies at an abort or just after the last due frame, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
+**What stays of K11.** A path that dies at an abort, or after the first frame that follows the end has passed it, and a sink that learns of the end only from a new table. Also two cameras, which cannot agree on an instant if one may be out of touch: either the old one goes on
 until it hears, and a cycle has two frames, or it is stopped first, and cycles are lost if the new one hears late. A word for each frame would give a PLC two in a period. So the simulation's excuses stay.
 
 **Tests.** `Coincidences.ASinkHearsOfTheFramesOfACameraThatHearsLateOfARevocation`, the same `OfARetire`, and `ASinkHearsOfALateCamerasFramesIfThePathDiesAtTheRetire`, which was marked before.
