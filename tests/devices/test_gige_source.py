@@ -418,8 +418,11 @@ class GigeSource(bench.Bench):
         self.await_pictures(4)
 
     def test_n1580_n1594_a_long_packet_delay_loses_no_picture_and_is_rounded_up(self):
+        plant = hosted_plant(1_250_000)
+        # A camera gets no quicker pace than each of its cables has room for.
+        plant["links"].append({"id": "slow", "a": "sw-1", "b": "cam-1", "mbps": 1})
         self.run_chain("--set", "AcquisitionFrameRate=0.5 GevSCPSPacketSize=9000 Width=256 Height=256", size=66_000,
-                       plant={**hosted_plant(1_250_000), "mtu": 9000}, quirks=["--ticks=997"], deadline_us=2_000_000)
+                       plant={**plant, "mtu": 9000}, quirks=["--ticks=997"], deadline_us=2_000_000)
         booked = self.cluster.get("/v1/chains/c/explain")["grants"][0]["hops"][0]["packet_delay_ns"]
         self.assertGreater(booked, 100_000_000)
         with self.subTest("N1594"):
