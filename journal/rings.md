@@ -49,7 +49,7 @@ An idle machine of that kind ran the last row and the build before the rings alt
 | 200 | 0; 0; 0 | 0.8; 0.8; 21.3 | Full |
 | 1,000 offered, with default settings | | 100; 100; 100 of the 71; 91; 179 that were admitted, which have 100 Hz | 0.48; 0.32; 0.71 |
 
-The final build took 56 µs for a frame on the busy machine, in [two longer runs](../docs/figures.md#control-loops-on-one-server) that did not fill the thread. That is hardly less than the 60 of release 0.6.0, which did not yet look for free room.
+The final build took 56 µs for a frame on the busy machine, in two longer runs that did not fill the thread. That is hardly less than the 60 of release 0.6.0, which did not yet look for free room.
 
 Ten lanes in place of two changed nothing, so the lanes' round trips are not the limit.
 
