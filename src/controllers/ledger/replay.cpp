@@ -9,7 +9,6 @@
 #include "ledger/effects.h"
 #include "ledger/failures/distant_stakes.h"
 #include "ledger/grants/book_chains.h"
-#include "model/levels.h"
 
 namespace hollowmere::ledger {
 namespace {
@@ -126,11 +125,8 @@ void Ledger::replay_statuses(const Effects& effects) {
   // The leader has taken these changes as far as they go.
   while (change_store_.take_touched()) continue;
   unsettled.settle();
-  const auto is_overbooked = [&](const Hop& hop) {
-    return hop.is_paced() && occupancy_.levels().is_overbooked(hop.resource);
-  };
   std::ranges::copy_if(booked, std::back_inserter(doubtful),
-                       [&](const GrantPtr& grant) { return std::ranges::any_of(grant->hops, is_overbooked); });
+                       [&](const GrantPtr& grant) { return overbooks_a_port(occupancy_, *grant); });
   for (const GrantPtr& grant : doubtful) {
     occupancy_.release(*grant);
     if (occupancy_.book(grant)) continue;

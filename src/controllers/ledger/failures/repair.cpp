@@ -72,6 +72,24 @@ bool may_wait_for_its_time(const Chain& chain, const Version& version) {
          (own->kind == Candidate::retire || chain.committed().state == State::retired);
 }
 
+// As Ledger::book_instead, but the levels move only once, and are not worked out afresh for a "no". Beside both grants
+// they would rise far and fall again, so after a "yes" they settle only when the yielding ones are released.
+bool exchange(Occupancy& occupancy, const AttachedPrograms& programs, std::span<const GrantPtr> grants,
+              std::span<const GrantPtr> yielding) {
+  bool fits = true;
+  Unsettled until_booked(occupancy);
+  for (const GrantPtr& grant : yielding) occupancy.release(*grant);
+  for (const GrantPtr& grant : grants) fits &= occupancy.book(grant) && occupancy.is_served(*grant, programs);
+  if (fits) until_booked.settle();
+  fits =
+      fits && std::ranges::none_of(grants, [&](const GrantPtr& grant) { return overbooks_a_port(occupancy, *grant); });
+  Unsettled until_published(occupancy);
+  for (const GrantPtr& grant : fits ? std::span<const GrantPtr>() : grants) occupancy.release(*grant);
+  for (const GrantPtr& grant : yielding) occupancy.book(grant);
+  if (!fits) until_published.settle();
+  return fits;
+}
+
 // Null if the chain has moved or ended since the round was planned.
 const Version* planned_version(const ChainPtr& chain, const Repair::Item& item) {
   if (!chain) return nullptr;
@@ -278,7 +296,10 @@ bool Ledger::place(const ChainPtr& before, const Need& need, const Repair::Item&
   });
   const bool comes_first = (need.kind == Need::path && version.has_frames) || is_pruned ||
                            (need.has_lost_a_sink && !contention_.displaced.has_priority_above(priority_of(*before)));
-  if (!book_instead(item.grants, replaced)) {
+  const bool is_out = plant().has_segments() && need.is_waiting() && version.has_frames;
+  const bool is_exchanged = is_out && exchange(occupancy_, *tables_.programs, item.grants, replaced);
+  if (is_out && !is_exchanged && !need.is_final()) return true;
+  if (!is_exchanged && !book_instead(item.grants, replaced)) {
     // Its losers would give up their repairs for room that it then had to leave to others.
     if (!comes_first && !item.preempts.empty()) return false;
     if (!need.has_last_resort() || !preempt(need.spec(), item, replaced)) return true;

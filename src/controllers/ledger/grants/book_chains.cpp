@@ -1,5 +1,7 @@
 #include "ledger/grants/book_chains.h"
 
+#include <algorithm>
+
 #include "model/levels.h"
 
 namespace hollowmere::ledger {
@@ -11,6 +13,11 @@ Unsettled::~Unsettled() { levels_.put_off_settling(false); }
 void Unsettled::settle() {
   levels_.put_off_settling(false);
   levels_.settle();
+}
+
+bool overbooks_a_port(const Occupancy& occupancy, const Grant& grant) {
+  return std::ranges::any_of(
+      grant.hops, [&](const Hop& hop) { return hop.is_paced() && occupancy.levels().is_overbooked(hop.resource); });
 }
 
 bool book_chains(std::span<const ChainPtr> chains, const Plant& plant, Occupancy& occupancy) {

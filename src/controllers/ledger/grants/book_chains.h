@@ -23,6 +23,9 @@ class Unsettled {
   Levels& levels_;
 };
 
+// Whether a booked grant adds to a queue that passes a limit. The levels must be settled.
+bool overbooks_a_port(const Occupancy& occupancy, const Grant& grant);
+
 // Books all their grants, and says whether those fit.
 bool book_chains(std::span<const ChainPtr> chains, const Plant& plant, Occupancy& occupancy);
 
