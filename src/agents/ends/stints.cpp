@@ -131,9 +131,12 @@ Micros Stints::next_instance_us(const std::string& chain, NodeIndex source, cons
   Micros name_us = from_us;
   for (const Stint& stint : pact_.stints_of({chain, end})) {
     const bool names_phase = stint.former_lead_us > 0 && stint.former_lead_us <= period_us;
-    const Micros due_us =
-        names_phase ? cycles.first_release(period_us - stint.former_lead_us, stint.from_us) : stint.from_us;
-    if (from_us > due_us - period_us) name_us = std::max(name_us, stint.from_us);
+    // The hosts' periods may differ if it does not, so they go by a time that the stint has.
+    const Micros last_us = names_phase
+                               ? cycles.first_release(period_us - stint.former_lead_us, stint.from_us) - period_us
+                           : stint.after_us != 0 ? std::min(stint.after_us, stint.from_us - 1)
+                                                 : stint.from_us - period_us;
+    if (from_us > last_us) name_us = std::max(name_us, stint.from_us);
   }
   return name_us;
 }
