@@ -92,15 +92,17 @@ class Machine:
 
     def tell_agents(self, op: str, switches: list[str]) -> None:
         """A passive switch is not there, so the agents drop what would cross it."""
-        with contextlib.ExitStack() as stack:
-            lines = [stack.enter_context(socket.socket(socket.AF_UNIX)) for _ in self.agents if switches]
-            for line, agent in zip(lines, self.agents):
-                line.settimeout(5)
-                line.connect(str(self.work / agent["node"] / "faults"))
-                line.sendall(json.dumps({"op": op, "nodes": switches, "if_crossed": True}).encode() + b"\n")
-            for line in lines:
-                if (answer := line.recv(1000)).strip() != b"ok":
-                    print(op, switches, answer)
+        for agent in self.agents if switches else []:
+            with socket.socket(socket.AF_UNIX) as line:
+                try:
+                    line.settimeout(5)
+                    line.connect(str(self.work / agent["node"] / "faults"))
+                    line.sendall(json.dumps({"op": op, "nodes": switches, "if_crossed": True}).encode() + b"\n")
+                    answer = line.recv(1000).decode().strip()
+                except OSError as error:
+                    answer = str(error)
+            if answer != "ok":
+                print(agent["node"], op, answer)
 
     def leads(self) -> bool:
         answer = self.layout.read(self.layout.connect(self.index, 0.8), "/v1/cluster")

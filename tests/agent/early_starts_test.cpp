@@ -108,6 +108,22 @@ TEST_F(EarlyStarts, AChainsOnlyGrantNeedNotWaitUntilItsSinkHasHadAResult) {
   EXPECT_THAT(starts_of("c"), Each(testing::Le(3 * kStep)));
 }
 
+// N2763: after a stall the only task that was due was the ticket of a frame that had gone early, and the agent died.
+TEST_F(EarlyStarts, ACarrierOutlivesAStallAtAnyStepOfAFrame) {
+  constexpr Micros kLongPeriod = 8 * kPeriod;
+  admit(job("c", 0, {40, 24, 1}, 600, kLongPeriod));
+  rig.run(4 * kLongPeriod);
+  carriers.most_steps = 1;
+  for (Micros at_us = 0; at_us < 40 * kSlot; at_us += kStep) {
+    rig.run(kLongPeriod - rig.plant_time() % kLongPeriod + at_us);
+    carriers.is_stalled = [](NodeIndex node) { return node == kEdge1; };
+    rig.run(2 * kPeriod);
+    carriers.is_stalled = [](NodeIndex) { return false; };
+  }
+  run_afresh(4 * kLongPeriod);
+  EXPECT_THAT(starts_of("c"), testing::SizeIs(testing::Ge(4)));
+}
+
 TEST_F(EarlyStarts, AFrameLeavesTheLaneToOneThatHasYetToCome) {
   run_us = {{"c", 2'000}, {"tight", 500}};
   admit(job("c", 0, {50, 16, 1}, 70));
