@@ -47,10 +47,10 @@ void follow(planner::Planner& planner, std::span<const Update* const> updates) {
     for (const Update* update : wave) {
       if (!update->books) {
         planner.release(*update->grant);
-      } else if (in_bulk) {
-        planner.book_unchecked(update->grant);
       } else {
-        planner.book(update->grant);
+        // While any port of this copy is overbooked, a check would search most of the plant for what feeds that.
+        planner.book_unchecked(update->grant);
+        if (!in_bulk) planner.settle();
       }
     }
   });
