@@ -16,7 +16,7 @@ We tuned on seed 1 of each family and on that central plant, which is not in the
 | The same without rounding | Every admission would move every level after it. With 16 levels in a doubling most move none. Eight gave no measurable time, and lost 8 to 22 chains of the central plant. A least step of 8 µs took up to a quarter off a plan, since the small class of a trunk has thousands of segments. |
 
 Adding a grant only raises levels, from below, so that gives the least solution in any order. After a release they fall from above, and around a loop some can keep each other up.
-That is safe, but a follower could then turn down what the leader took. So when a booking fails, the ledger works out afresh the levels that bear on the limit (`Levels::recheck`). Planners skip that, and the leader [waits for a second failure](bugs/n2760-a-recheck-for-each-lost-race.md).
+That is safe, but a follower could then turn down what the leader took. So when a booking fails, the ledger works out afresh the levels that bear on the limit (`Levels::recheck`). Planners skip that, and the leader [rations it](bugs/n2760-a-recheck-for-each-lost-race.md).
 We expected such levels to be common. On a ring with random segments 300 rounds found none; it takes even loads of half a link or more.
 
 Lists of 0.6.0 keep their own rule. Taking their sum as an allowance would be kinder to newcomers, but rounding would fail full ledgers, and a stored `gap_us` rests on the times of single ports.
