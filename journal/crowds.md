@@ -1,7 +1,7 @@
 # One pass for a crowd, and a fixed end
 
 **The problem.** A lost room of the hosted campus took 12 to 14 s, and three quarters of its chains were revoked (N2351). [Rounds of groups](large-failures.md) took 2 s and 6.4 core-seconds for a plain room that one thread searches in 0.7 s.
-[The manual](../docs/internals/repairs.md#crowds) has what replaced them.
+This has what replaced them, and [a later entry](one-repair-policy.md) today's rules.
 
 **Method.** All figures are from `bench/repair_timeline.cpp`: a leader's repairs and decider, with no agents, feed or changeover. **None is from a live cluster.** Its *one pass* frees all old room and searches once for each chain by priority.
 We tuned on seeds 7101 and 9101 of the campus, on a busy machine.
@@ -90,17 +90,7 @@ The links of a dead node are reported one by one, so the first round is proposed
 
 ### Crowds
 
-The first three rules hold when more than 64 chains lack a working grant, where a graph counts as several. The others hold for a **crowd**, which is more than 512 chains, for two seconds.
-At first all held from 64 on. That weakened the promise about room that opens, for failures that had time to keep it, so it was taken back. `room` and `works` above were measured before that.
-
-| In a crowd | Because |
-|---|---|
-| All threads make one **pass** through the free room. Each takes the next chain, and puts its place on a common list that the others book before each search. A place that collides is searched again. Places are proposed every 4 ms. | No thread waits for a slow search. The order is rough only among the few that run at once, so two runs can differ. |
-| From the first "no" at `suspect` on, a chain is planned in exchange for its own grant. A place that needs that is kept until `down`. | Lower priorities would otherwise take its room meanwhile. |
-| While over 64 are out, a repair leaves [headroom](../docs/switches.md#the-rules) as a new chain does. | One tight place can close a trunk to hundreds. |
-| A search has half its effort from 400 chains in a round on, and a quarter from 800. | A "no" uses all of it. |
-| At the final verdict all have a pass first. A solve then takes at most about 80 ms before its losers have a pass too. | Only the solve can take repairs back, and it has one thread. |
-| Revocations stand though room has opened meanwhile, and are explained afterwards. | On a busy plant some room always opens. |
-| **1.5 s after its silence began, a chain that has found no place is revoked,** whatever is draining or left to try. One that has not been searched at all has 1.75 s, and its reason says that the time ran out. The entry waits 40 ms at most for the round under way. | That keeps the two seconds on a controller that is too slow for the failure. A late verdict or a new leader still has 270 ms, and after an absence of the controllers the time begins again. |
+[One repair policy](one-repair-policy.md) has replaced the mode for more than 512 chains. That searched with a half or a quarter of the effort, let all revocations stand, and ended solves after 80 ms.
+It revoked a chain without a place after 1.5 s, and one that had not been searched after 1.75 s.
 
 `what-if` and `schedule` make the same passes on one thread, with all the effort and time that they need.
