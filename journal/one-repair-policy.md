@@ -42,6 +42,9 @@ The campus is seed 7101, on which we also tuned. *Before* is 1bbe3330, so the pl
 A starved leader, at a load of 80 on 24 cores, now loses none of `halls-67`, and takes 6.3 s. On the full hosted plant, a run that went on had readmitted all but 319 chains within 4 s, and one pass lost 327.
 Priorities are not always kept as well as by one pass: `halls-90` lost 4 and 5 chains of priority 7 against 1, and the plain full room 20 of priority 8 against 17. One run in eight or so on that plant lost about 90 more, and we did not find out why.
 
+**Live,** `large_failures.py room` has agent switches and a changeover. It settled after 1.54; 1.57; 1.57 s, against 1.26; 1.92 before, and revoked 143; 152; 145 against 126; 155.
+Its slowest hundredth runs later, after 1.40 to 1.49 s against 0.52 and 1.07. We take that for repairs that the final solve takes back, but did not trace it.
+
 ## Plans made ahead
 
 We tried their best case: the yardstick's pass is made just before the failure, and each chain's place from it is its draft. That takes five lines, and nothing is stale.
@@ -61,7 +64,7 @@ Twenty rooms would cost each controller that may lead up to 24 core-seconds, or 
 - **Refusals now come in their turns,** so a core switch's 707 hold up the 154 chains that have room.
 - **The decider takes 0.25 to 0.35 ms for each repair across passive switches,** which alone is the 0.4 s of the aim for a room.
 - **In a changeover room keeps opening,** so revocations are planned again until the net takes them.
-- The steelworks' outage was not measured again. Its 359 repairs end 0.10 s after the failure, as before.
+- The steelworks' outage has no figure from an idle machine. On the busy one it was 0.31 s for one node and 0.40 s for forty. In the repairs alone, those 359 chains ran after 0.10 s, as before.
 
 ## What failed
 
