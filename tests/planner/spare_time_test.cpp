@@ -62,10 +62,11 @@ TEST(DefaultWaits, LeaveAHopWithAProfileAlone) {
 // Cameras with cables of 10 Gbit/s and a PLC on one passive switch, whose server has 25.
 class OneHostedSwitch {
  public:
-  explicit OneHostedSwitch(int count) {
+  explicit OneHostedSwitch(int count, int further_servers = 0) {
     const NodeIndex hub = sketch_.passive_switch();
     const NodeIndex server = sketch_.edge();
     sketch_.link(hub, server, 156'250);
+    for (int index = 0; index < further_servers; ++index) sketch_.link(hub, sketch_.edge(1, {"gpu"}), 156'250);
     for (int index = 0; index <= count; ++index) sketch_.link(devices_.emplace_back(sketch_.device()), hub, 62'500);
     Layout layout = sketch_.plant()->layout();
     layout.nodes[hub].buffer_bytes = 4'000'000;
@@ -107,6 +108,22 @@ TEST(Haste, LeavesRoomForFurtherChainsOfTheSameCamera) {
   OneHostedSwitch cell(1);
   EXPECT_LT(time_to_send_us(*cell.desk->admit(cell.chain(0, 2'000'000)).front(), 2'000'000), 4'000);
   for (int more = 0; more < 4; ++more) EXPECT_NO_THROW(cell.desk->admit(cell.chain(0, 2'000'000)));
+}
+
+// N2802
+TEST(Haste, LeavesAStandbyAPacerOfItsOwn) {
+  OneHostedSwitch cell(1, 2);
+  Spec spec = cell.chain(0, 5'000);
+  spec.deadline_us = 80'000;
+  spec.standby = true;
+  spec.stages[0].needs = {"gpu"};
+  spec.stages[0].out_bytes = 800;
+  const std::vector<GrantPtr> grants = cell.desk->admit(spec);
+  ASSERT_EQ(grants.size(), 2);
+  const Segment last = segments_of(grants[0]->hops).back();
+  const Segment standbys = segments_of(grants[1]->hops).back();
+  ASSERT_GT(last.run().amount, standbys.run().amount);
+  EXPECT_NE(last.hops.front().pacer, standbys.hops.front().pacer);
 }
 
 TEST(Haste, ALaterGrantAtTheSamePaceHasALeadToo) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/passive.h"
+#include "planner/segment_fitter.h"
 
 namespace hollowmere::planner {
 namespace {
@@ -98,6 +99,8 @@ void Haste::raise_rates(const Spec& spec, Grant& grant, std::span<const CameraPa
     const auto set_rate = [&](std::int64_t amount) {
       for (HopIndex hop = segment.first; hop < segment.end(); ++hop)
         grant.hops[hop].runs.front().amount = static_cast<std::int32_t>(amount);
+      // A standby's segment that differs only in its rate must not get the same pacer.
+      if (!plant_.is_hosted(sender)) give_own_pacer(grant, segment, spec.id);
     };
     set_rate(rate);
     if (!fits(grant)) set_rate(planned);
