@@ -24,10 +24,13 @@ A host takes a push only if it is sure of an instance for it. After a stall, the
 | Before, seed 2 | 9,765 | 9,545 | 10 | | **87**; two were parts that two hosts took |
 | Now, seed 2 | 9,339 | 9,063 | 113 | 158, at 90 words | 0 |
 | Now, seed 3 | 9,937 | 9,678 | 127 | 126, at 64 words | 0 |
+| Now, seed 4 | 9,757 | 9,558 | 90 | 104, at 63 words | 0 |
+| Now, seed 5 | 9,540 | 9,279 | 135 | 119, at 82 words | 0 |
 
-In those two runs a count went on at a sink's next host 74 times. A host that cannot be sure of its camera now refuses a part, so about 4% fewer were taken in the same faults.
+In those four runs a count went on at a sink's next host 151 times. They were made before the last of the mends below.
 
-The simulation checks the same rule with `--triggers`.
+The simulation checks the same rule with `--triggers --with attached`. With agent switches, 600 fresh seeds had 205,486 words and broke no rule. On passive switches, the last 560 had 149,249 words and no wrong count or order.
+In one of them two hosts took a part (N2743). Five broke other rules, about cycles, revocations and a periodic sink's order. Those are not traced, and were not compared with runs that have no triggers.
 
 ## The choices
 
@@ -44,6 +47,9 @@ The simulation checks the same rule with `--triggers`.
 
 - **We took N2584 for a matter of stalls.** The trace showed a stint of 20 ms for the other host, from a false alarm. The first version called each of those unknown.
 - **A count that was handed on was used twice,** when a chain had a period for a while and then a trigger again. Five parts were told a second time, in one of the first 200 passive seeds.
+- **It was used twice once more,** by a host that had dropped its outlet and made a new one. That took 1,000 seeds.
+- **Two hosts went by their own standing periods** to decide whose a part is. At a new spec with another period and host, both took one, and its sink heard of it twice. They now go by a time in the stint.
+- **Each push waited out a doubt by itself,** so a cut-off host's source fell behind, and pushed old parts when it was back. And an agent that wakes without its grant hears of no later stints.
 - **A late part that had taken a spare instance could pass a trial for its sink,** which had got only a cause.
 - **The first instance after an outage counted as missed,** since it carried the fate of the parts that had waited.
 
@@ -54,7 +60,9 @@ The simulation checks the same rule with `--triggers`.
 3. **A part that no host takes is in no count.** Its source hears that from `push`. Nor is one that a GigE camera saw while it was stopped, which only a counter in its tags shows.
 4. **A move to a later phase can still cost a part its result** (N2591). It has its word.
 5. **A periodic sink can still miss a word** when a host lags in such a short stint (N2592). That host may not speak after its window, since the next one's words would then come first.
-6. **A spare that is swapped in and out within a minute** leaves an old count on the first machine's shelf. `skipped` then also counts the parts that the spare has told.
+6. **A spare that is swapped in and out within a minute** leaves an old count on the first machine's shelf. `skipped` then also counts the parts that the spare has told (N2741).
+7. **Both hosts can take a part just before a camera's first stint** (N2743), as in passive seed 7149 with five controllers. Its sink had one word there.
+8. **A put of a triggered chain lost its race for ever** in passive seed 3150 (N2742). That is not traced.
 
 ## The rules in 0.7.0
 
