@@ -28,7 +28,14 @@ The follower's `agents` threads, with 3,932 light agents and one controller down
 
 A thread that is busy anyway pays for fewer wake-ups, on streams too. So the gain is smaller on a starved controller than on an idle one.
 
-With 15,000 agents on an idle machine and 7 cores for each controller, the follower's `agents` threads took 1.65 cores, and 1.97 while the host withheld time. Its `controller` thread took 0.08 and 0.11, and the leader's `agents` threads 0.65 and 0.71.
+| Cores, with 15,000 agents on an idle machine, in turn | Aim | Streams | Postcards |
+|---|---|---|---|
+| The follower's `agents` threads | | 3.70; 3.40 | 1.61; 1.66; 1.71 |
+| Its `controller` thread | 0.05 | 0.11; 0.09 | 0.08; 0.08; 0.10 |
+| All of it | 1.5 | 3.8; 3.5 | 1.7; 1.8; 1.8 |
+| The leader's `agents` threads | | 0.97; 0.89 | 0.55; 0.54; 0.56 |
+
+A third run with streams [never got all agents in](restart.md#15000-agents-again). **Both aims are still missed.**
 
 ## A loop that we built ourselves
 

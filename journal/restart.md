@@ -56,7 +56,12 @@ On the site, the start of all agents together took 36 and 45 s until each had it
 A dead server was given up 0.9 s after the last agent had come back, since it might be standing in line. With cables that costs nothing, since their verdicts move the chains. A way has no verdict while only one end speaks.
 So now the word of all its witnesses counts for the node. If its dead neighbours cannot speak, that holds from the end of the roll call, 0.3 s after the last answer.
 
-On the passive campus, with three controllers that share six cores, five or six servers' chains were displaced within 0.12 s of the last agent's first connection, in three restarts. Before, it was 0.9 to 1.0 s later. None was revoked.
+| The passive campus as above, five servers, in turn | Displaced, s | The last runs again, s |
+|---|---|---|
+| Before | 2.15; 2.05; 1.94 | 2.27; 2.18; 2.01 |
+| Now | 1.07; 1.04; 1.22 | 1.21; 1.32; 1.43 |
+
+None was revoked. What is left is the loading of the ledger.
 
 ## 15,000 agents again
 
@@ -69,7 +74,15 @@ With [postcards](beats-by-postcard.md), on an idle machine. Seconds until the la
 
 **It is quicker with fewer cores for the controllers,** so the benchmark's own agents are its limit. They shake hands 45,000 times, and each dial that runs out of time costs them another key.
 
-The collapse of N2594 did not come back, in these runs or with 3,932 agents and a single core for each controller. The old program bore that too, so its cause is still not known.
+**N2594 is a storm of dials.** In three more starts each, in turn, on 7 and 11 cores:
+
+| | All have tables, s | Dials, in thousands |
+|---|---|---|
+| Before postcards | **Not within 35**; 14.8; 16.5 | 2,100; 340; 667 |
+| With them | 19.6; 15.5; 12.9 | 598; 152; 123 |
+
+So the storm is smaller, and none of six starts has failed, but it is not gone. Why those dials fail was not traced. An agent without a controller never backs off, and three limits could feed that:
+the listener's backlog with 1 s to connect, the 5,000 newcomers that may have yet to greet, and the machine's 20,000 open files. With 3,932 agents and one core for each controller there was no storm.
 
 ## What stands in the way
 
