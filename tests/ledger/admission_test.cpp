@@ -30,6 +30,23 @@ TEST_F(Admission, ARefusalPlannedBeforeRoomWasFreedDoesNotStand) {
   EXPECT_TRUE(apply(command).again);
 }
 
+TEST_F(Admission, N2840ALeaderWhoseTimeIsBehindNamesAFirstInstantThatIsStillToCome) {
+  Tables tables = genesis(small_plant(), 1, true);
+  tables.programs = std::make_shared<const AttachedPrograms>();  // none is assumed, so a new chain is held
+  Ledger real(std::move(tables), kKept);
+  Spec spec = chain_spec("c");
+  spec.attached = true;
+  spec.stages[0].program = "model";
+  real.apply({SetHealth{.programs = {{kCamera, ProgramRole::source, "c", 1},
+                                     {kPlc, ProgramRole::sink, "c", 1},
+                                     {kEdgeA, ProgramRole::stage, "model", 1}}}});
+  real.apply(request(Put{.spec = share(spec), .grants = {grant_on(kEdgeA)}}));
+  ASSERT_NE(real.find("c"), nullptr);
+  const Micros agents_us = real.tables().time_us + 2 * kSecond;
+  real.apply({Started{"c", real.find("c")->grants.front().id, agents_us}});
+  EXPECT_GT(real.find("c")->from_us, agents_us + spec.period_us);
+}
+
 TEST_F(Admission, TheFirstDecisionForAKeyStands) {
   Command command = request(put_on("c", kEdgeA));
   command.claim = make_claim("key", "put c");

@@ -25,7 +25,10 @@ void name_first_instant(const Tables& tables, const Draft& chain, Version& versi
   const bool has_states = chain.served_grant != 0 && !version.is_candidate && has_state(*version.spec);
   if ((version.source_missing && !has_states) || !Roster(tables, version).complete()) return;
   version.is_held = false;
-  version.from_us = next_instant(tables, *version.spec, *version.spec);
+  // After a cold start the leader's time may be behind. A source's report names a release within a cycle of its own.
+  const Micros reported_us = std::ranges::max(version.grants, {}, &Holding::start_us).start_us;
+  const Micros behind_us = std::max<Micros>(0, reported_us - Cycles(*version.spec).length_us() - tables.time_us);
+  version.from_us = next_instant(tables, *version.spec, *version.spec, behind_us);
   for (const Holding& old : version.grants) {
     if (old.phase == Phase::draining) version.from_us = std::max(version.from_us, end_of_term(old));
   }
