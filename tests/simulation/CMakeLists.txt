@@ -112,6 +112,8 @@ add_long_seeds(triggers 60 --triggers --with attached REACH "parts that had a wo
 add_long_seeds(passive_triggers 60 --passive --triggers --with attached
                REACH "counts of parts that went on at a camera's next host"
                      "counts of parts that went on at a sink's next host")
+# N2781
+add_test(NAME simulation.regrown_standby COMMAND simulation --passive --triggers --with attached --seed 5392 --controllers 3)
 add_long_seeds(large_failures 150 --large-failures REACH "chains revoked")
 add_long_seeds(dark_zone 150 --dark-zone
                REACH "chains that outlived a zone" "chains that outlived a zone with no controller"

@@ -48,6 +48,14 @@ bool is_whole(const PlanOptions& options) {
   return !options.twin && !options.alone && options.protects.empty() && options.may_lack.empty();
 }
 
+std::optional<std::string> fault_of(const Plant& plant, const Spec& spec, const PlanOptions& options,
+                                    std::span<const GrantPtr> grants) {
+  if (is_whole(options)) return analysis::service_fault(plant, spec, grants);
+  // A mended graph may keep a host that its standby's search does not know of.
+  const bool is_pair = spec.standby && !options.twin && options.protects.empty() && grants.size() > 1;
+  return is_pair ? analysis::pacer_fault(plant, *grants[1], *grants[0]) : std::nullopt;
+}
+
 // `found` is the search's own refusal, which may have a survival time on offer.
 Refusal survival_out_of_reach(const Refusal& found) {
   Refusal refusal{.reason = Reason::impossible,
@@ -625,11 +633,8 @@ Plan Planner::plan(const Spec& spec, const PlanOptions& options) {
                                std::move(plan), [&](const Spec& in_phase) { return this->plan(in_phase, options); });
   }
   const auto* grants = std::get_if<std::vector<GrantPtr>>(&plan);
-  if (grants != nullptr && is_whole(options)) {
-    if (const auto fault = analysis::service_fault(search().plant(), spec, *grants))
-      plan =
-          Refusal{.reason = Reason::search_gave_up, .message = "the best place that was found will not do: " + *fault};
-  }
+  if (const auto fault = grants != nullptr ? fault_of(search().plant(), spec, options, *grants) : std::nullopt)
+    plan = Refusal{.reason = Reason::search_gave_up, .message = "the best place that was found will not do: " + *fault};
   Refusal* refusal = std::get_if<Refusal>(&plan);
   // A fallback or a branch that finds no way does not say why.
   if (const auto& overload = search().carry().last_overload();
