@@ -4,7 +4,7 @@ cycle_us: 100000
 slot_us: 250
 clock_error_us: 500
 jitter:
-  host: {table: [[25000, 0]]}    # enough for a busy laptop; `hollowmere measure-host` measures a real server
+  host: {table: [[25000, 0]]}    # enough for a busy laptop; `hollowmere measure-host --pauses 300` measures a server
 nodes:
   - {id: sw-1, kind: switch, passive: true, buffer_bytes: 1000000}
   - {id: sw-2, kind: switch, passive: true, buffer_bytes: 1000000}
