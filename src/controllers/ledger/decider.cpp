@@ -54,7 +54,7 @@ Effects Decider::advance(Micros now, Micros wall_us) {
 
 Effects Decider::decide(const Command& command, bool more_follow) {
   const std::size_t keys_before = ledger_.tables().decisions.end_position();
-  // To turn a grant down is always safe here. What another leader has taken must fit, so following rations nothing.
+  // A plan that is turned down is made again. What another leader has taken must fit, so following rations nothing.
   ledger_.occupancy_.levels().ration_rechecks(true);
   Outcome outcome = ledger_.apply(command, more_follow);
   ledger_.occupancy_.levels().ration_rechecks(false);

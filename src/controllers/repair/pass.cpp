@@ -55,10 +55,10 @@ class Round::Pass {
 
   // A thread whose check has failed never ends its task, and the round is abandoned.
   void await_higher_priorities(const Task& task) {
-    const std::vector<int>& priorities = round_.priorities_;
+    // Only among those before it, so that no order of the tasks can make one wait for itself.
+    const auto priorities = std::span(round_.priorities_).first(&task - round_.tasks_.data() + 1);
     const std::ptrdiff_t higher =
-        std::ranges::lower_bound(priorities, priorities[&task - round_.tasks_.data()], std::greater()) -
-        priorities.begin();
+        std::ranges::lower_bound(priorities, priorities.back(), std::greater()) - priorities.begin();
     std::unique_lock lock(round_.listing_);
     while (round_.passed_ < higher && !workspace_.progress.abandoned)
       round_.has_passed_.wait_for(lock, std::chrono::milliseconds(10));

@@ -8,6 +8,7 @@
 #include "ledger/grants/lifecycle.h"
 #include "ledger/grants/roster.h"
 #include "ledger/ledger.h"
+#include "model/levels.h"
 #include "model/timers.h"
 #include "model/zones.h"
 
@@ -141,6 +142,10 @@ void Ledger::promote(const ChainPtr& before, const Need& need) {
 // Books the grant, and drops the fallbacks that no longer fit beside it: idle ones first, and then by their claims. One
 // with a better claim stays; if that is too much, nothing is booked or dropped.
 bool Ledger::book_from_reserve(const Standing& claim, const GrantPtr& grant) {
+  if (occupancy_.book(grant)) return true;
+  // This "no" costs a chain its fallback or its way back, so it must not rest on levels that are too high.
+  occupancy_.levels().ration_rechecks(false);
+  occupancy_.release(*grant);
   if (occupancy_.book(grant)) return true;
   std::vector<Rival> rivals = rivals_on(*this, occupancy_, *grant);
   std::erase_if(rivals, [&](const Rival& rival) { return rival.stays(claim); });
