@@ -6,7 +6,7 @@ If one call in 50 takes 6 ms too long, four chains miss about 6% of their frames
 
 **Fix.** [Late frames go on](../late-frames.md) in room that no other frame can claim, and a late answer is taken while it is of use. A turn that starts too late for its own booking waits for free room, and so no longer overlaps the next (K47).
 
-**Tests.** `OpenFrames.ASlowCallOnAnIdleLane*`, `OpenFrames.ATurnThatStartsLate*` and `OpenOutages.ABusyHost*`. The last had a deadline of 5 ms for a stall of 3.3 and a job of 1.8, and now has 7.
+**Tests.** `OpenFrames.ASlowCallOnAnIdleLane*`, `OpenFramesWithWaits.ATurnThatStartsLate*` and `OpenOutages.ABusyHost*`. The last had a deadline of 5 ms for a stall of 3.3 and a job of 1.8, and now has 7.
 
 ## An earlier try
 

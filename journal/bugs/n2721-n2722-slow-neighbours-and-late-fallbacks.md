@@ -5,4 +5,4 @@ So it was charged 6 ms more, found no free room in which to clear itself, and ea
 
 **N2721, open.** A join can do without an input, and the stage that makes that input fails on the main path. The sink waits for the fallback's whole result until a quarter of its time is left.
 In one plant the fallback was booked to arrive at 70 ms of 80, and the sink stopped waiting at 65. So every result was on time, but lacked the input until the repair.
-`SparedInputs.AProtectedGraphGetsASparedInputBackWithinItsGap` shows it without its call of `declare_that_no_host_pauses`.
+`SparedInputsWithWaits.AProtectedGraphGetsASparedInputBackWithinItsGap` is marked for it.

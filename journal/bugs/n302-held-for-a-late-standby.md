@@ -8,6 +8,6 @@
 
 **Fix.** A grant whose last frame has failed or come late holds no result back. And a result keeps at least a quarter of the time that it had to spare.
 
-**Test.** `SparedInputs.NoResultWaitsForAStandbyWhoseOwnComeLate` in `agent_test`.
+**Test.** `SparedInputsWithWaits.NoResultWaitsForAStandbyWhoseOwnComeLate` in `agent_test`.
 
 **Limit.** A fallback whose results come in that last quarter is not waited for, so the sink gets those that lack the input until the graph has moved.

@@ -235,4 +235,14 @@ class Changes : public testing::Test {
   std::deque<std::pair<Micros, std::string>> news_;
 };
 
+// Runs a test with the default waits, and on a plant whose hosts never pause.
+template <class Fixture>
+class WithAndWithoutWaits : public Fixture, public ::testing::WithParamInterface<bool> {
+ protected:
+  WithAndWithoutWaits() {
+    if (!has_waits()) this->declare_that_no_host_pauses();
+  }
+  static bool has_waits() { return GetParam(); }
+};
+
 }  // namespace hollowmere::agent

@@ -302,15 +302,18 @@ TEST_F(Checklists, ASpecThatKillsItsSourcesProgramIsTakenBack) {
   expect_to_run("v1");
 }
 
-TEST_F(Checklists, SoIsOneThatKillsItsSinksProgram) {
-  declare_that_no_host_pauses();
+using ChecklistsWithWaits = WithAndWithoutWaits<Checklists>;
+INSTANTIATE_TEST_SUITE_P(, ChecklistsWithWaits, ::testing::Bool());
+
+TEST_P(ChecklistsWithWaits, SoIsOneThatKillsItsSinksProgram) {
   begin();
   ++spec.stages[0].out_bytes;
   put_model("v2", 0);
   while (!is_on_trial(chain())) run(kMs);
   carriers.sink_dies = true;
   carriers.has_sink = false;
-  run(instant_of(chain()) + 2 * kPeriod - rig.plant_time());
+  // With waits, the first result of the new spec comes a period later.
+  run(instant_of(chain()) + (has_waits() ? 3 : 2) * kPeriod - rig.plant_time());
   carriers.sink_dies = false;
   set_end(ProgramRole::sink, false);
   run(kSecond);

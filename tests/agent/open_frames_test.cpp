@@ -59,8 +59,10 @@ TEST_F(OpenFrames, ACameraThatIsOutOfTouchTakesItsGraphsNewPhase) {
   EXPECT_TRUE(each_frame_is_told());
 }
 
-TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLastOldOne) {
-  declare_that_no_host_pauses();
+using OpenFramesWithWaits = WithAndWithoutWaits<OpenFrames>;
+INSTANTIATE_TEST_SUITE_P(, OpenFramesWithWaits, ::testing::Bool());
+
+TEST_P(OpenFramesWithWaits, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLastOldOne) {
   run_us = 4'000;
   spec = spec_of("c");
   spec.release_us = 9'000;
@@ -82,11 +84,10 @@ TEST_F(OpenFrames, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLast
     EXPECT_EQ(result.at_us, last_old_us);
     ++held_back;
   }
-  EXPECT_EQ(held_back, 1);
+  EXPECT_EQ(held_back, has_waits() ? 2 : 1);
 }
 
-TEST_F(OpenFrames, ATurnThatStartsLateLeavesTheNextOneItsLane) {
-  declare_that_no_host_pauses();
+TEST_P(OpenFramesWithWaits, ATurnThatStartsLateLeavesTheNextOneItsLane) {
   spec.stages[0].on = {kEdge1};
   spec.release_us = 0;
   begin();

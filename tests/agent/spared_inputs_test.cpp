@@ -1,6 +1,7 @@
 // Of the results that several grants bring for one frame, a sink gets one that lacks no input.
 
 #include "one_chain.h"
+#include "support/known.h"
 
 namespace hollowmere::agent {
 namespace {
@@ -120,8 +121,10 @@ TEST_F(SharedLink, ACopyThatOvertakesTheLastParcelOfItsFrameArrivesToo) {
   EXPECT_NEAR(whole, 2 * 20, 3);
 }
 
-TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
-  declare_that_no_host_pauses();
+using SparedInputsWithWaits = WithAndWithoutWaits<SparedInputs>;
+INSTANTIATE_TEST_SUITE_P(, SparedInputsWithWaits, ::testing::Bool());
+
+TEST_P(SparedInputsWithWaits, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   spec.protection = Protection::edge;
   begin();
   const auto last_of_v2 = std::ranges::find_if(carriers.calls, [](auto& call) { return call.program.name == "v2"; });
@@ -130,12 +133,14 @@ TEST_F(SparedInputs, AProtectedGraphGetsASparedInputBackWithinItsGap) {
   };
   run(ledger.find("c")->gap_us + 12 * kPeriod);
   ASSERT_TRUE(all_are_good());
-  for (const Carriers::Heard& one : std::span(carriers.heard).last(4)) EXPECT_EQ(one.programs.size(), 3);
   expect_no_miss();
+  const bool are_whole = std::ranges::all_of(std::span(carriers.heard).last(4),
+                                             [](const Carriers::Heard& one) { return one.programs.size() == 3; });
+  if (has_waits()) return expected_failure("N2721", are_whole);
+  EXPECT_TRUE(are_whole);
 }
 
-TEST_F(SparedInputs, NoResultWaitsForAStandbyWhoseOwnComeLate) {
-  declare_that_no_host_pauses();
+TEST_P(SparedInputsWithWaits, NoResultWaitsForAStandbyWhoseOwnComeLate) {
   spec.standby = true;
   begin();
   carriers.delays = [&, slow = Rig::address_of(rig.at(kEdge2))](const Carriers::Sent& parcel) {

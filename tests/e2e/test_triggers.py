@@ -143,6 +143,8 @@ class Programs(harness.TestCase):
         self.assertEqual([found.message for rule in parts.RULES for found in rule(history)], [])
         words = history.entries["part"]
         self.assertEqual([word["may_have_skipped"] for word in words], [True] + [False] * (len(words) - 1))
+        taken = [push["tag"] for push in history.entries["push"] if push["is_taken"]]
+        self.assertEqual(taken[words[0]["skipped"]], words[0]["tag"])
         told = sum(1 + word["skipped"] for word in words)
         wait_for(lambda: self.cluster.get("/v1/delivery")["chains"][0].get("parts", 0) >= told, "the count of parts")
         [counts] = self.cluster.get("/v1/delivery")["chains"]

@@ -146,6 +146,8 @@ TEST_F(LargeFailure, OneEntryRevokesWhateverWasSearchedInVainAfterASecondAndAHal
   leader.workers_rest = false;
   while (leader.plan(true)) leader.commit();
   EXPECT_LT(in_state(State::revoked).size(), revocations + waiting.size());
+  for (const std::string& id : in_state(State::displaced))
+    EXPECT_FALSE(need_of(ledger.tables(), *ledger.find(id))) << id << " has no grant on its way";
 }
 
 TEST_F(LargeFailure, ALeaderThatComesAfterTheTwoSecondsSearchesBeforeItRevokes) {

@@ -83,7 +83,9 @@ void BookedTimes::note(NodeIndex node, const Machine::Called& call) {
     // with those after it.
     const Micros offset_us = world_.now() - (release_us + age_us);
     const Micros jump_us = std::abs(offset_us - std::exchange(offsets_us_[node], offset_us));
-    if (jump_us > (breakdowns_.stepped_at(node) != kNever ? kClockCorrection : kMillisecond)) uses_.erase(node);
+    if ((jump_us > kClockCorrection && breakdowns_.stepped_at(node) != kNever) ||
+        (jump_us > kMillisecond && breakdowns_.time_was_bent()))
+      uses_.erase(node);
     const Use as_called{release_us + age_us, release_us + age_us + call.run_time, call.program, true};
     // A link's delay may be added only after its parcels have been read.
     const bool came_in_time = came_us + kReading + kClockCorrection <= booking.from_us && came_us >= 0 &&

@@ -480,12 +480,13 @@ bool Breakdowns::explains(const Plant& plant, PartIndex part) const {
     return is_explained(plant.ports(device).front().to) ||
            std::ranges::any_of(plant.nodes()[device].hosts, is_explained);
   }
-  const auto silences_its_switch = [&](const Breakdown* each) {
-    return each->kind <= Kind::silence_node && std::ranges::any_of(plant.ports(index), [&](const Plant::Port& port) {
-             return std::ranges::count(each->parts, node_part(port.to)) > 0;
-           });
+  const auto leads_to_silence = [&](const Plant::Port& port) {
+    return std::ranges::any_of(present_, [&](const Breakdown* each) {
+      return each->kind <= Kind::silence_node && std::ranges::count(each->parts, node_part(port.to)) > 0;
+    });
   };
-  if (!is_link_part(part) && plant.is_hosted(index) && std::ranges::any_of(present_, silences_its_switch)) return true;
+  if (!is_link_part(part) && plant.is_hosted(index) && std::ranges::all_of(plant.ports(index), leads_to_silence))
+    return true;
   const auto is_near = [&](NodeIndex node, const Agents::Host* host) {
     const NodeIndex home = plant_->home(node);
     return host != nullptr && (home == host->node || !links_between(agents_.host_of(home), *host).empty());

@@ -12,6 +12,7 @@ namespace {
 constexpr Micros kPromise = micros(timers::kPromise);
 constexpr Micros kWatchEvery = 50 * kMillisecond;
 // A round may be lost on its way into the log, or be proposed twice.
+constexpr Micros kSearchTakes = 100 * kMillisecond;
 constexpr int kMostTries = 25;
 constexpr std::size_t kMostRepairsInASecond = 20;
 
@@ -83,7 +84,8 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
     return !std::holds_alternative<Refusal>(planner.plan(spec, {.alone = true, .explain = false}));
   };
   if (has_place()) {
-    if (is_overdue && revocation.outage.reliefs != reliefs_)
+    if (is_overdue && revocation.outage.reliefs != reliefs_ &&
+        relieved_at_us_ + kSearchTakes >= chain.displacement->began_us() + micros(timers::kRecheckUntil))
       return world_.count("excused: a revocation beside room that opened too late for another search");
     // So late in its two seconds, there is no time to plan again.
     if (action_of<ledger::Repair>(record_.cause())->basis != reliefs_ &&
@@ -120,6 +122,7 @@ void RepairRules::require_no_right_to_room(const Revocation& revocation) const {
 void RepairRules::on_applied(const ledger::Command* command, const ledger::Outcome& outcome) {
   for (const Revocation& revocation : revocations_) require_no_right_to_room(revocation);
   revocations_.clear();
+  if (reliefs_ != record_.tables().reliefs) relieved_at_us_ = record_.tables().time_us;
   reliefs_ = record_.tables().reliefs;
   // A round that waits for a displaced chain does so for two seconds at most.
   if (command != nullptr && !outcome.waits) require_no_tries_in_vain(*command);

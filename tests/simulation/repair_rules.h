@@ -40,6 +40,7 @@ class RepairRules {
   std::map<GrantId, const char*> can_wait_;  // grants that ended no outage, and what they were made for
   std::vector<Revocation> revocations_;      // by the present command
   std::uint64_t reliefs_ = 0;                // of the tables, before it
+  Micros relieved_at_us_ = 0;                // when that last rose
   Revision tried_at_ = 0;
   std::map<std::string, int> tries_;                        // of each chain's repair, since anything last changed
   std::map<std::string, std::vector<Micros>> repaired_at_;  // within the last second

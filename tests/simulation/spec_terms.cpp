@@ -67,8 +67,10 @@ void SpecTerms::require_kept(World& world, const Plant& plant, const Programs& p
     }
     for (const Programs::Frame& frame : log.heard) {
       const auto makes_it = [&](const Spec& spec) { return leaves_trail(plant, spec, frame.node, frame.trail); };
-      // Past its deadline, as after a pause of its agent, a program gets `late` in place of the result.
-      world.require(frame.trail == 0 || frame.is_late || is_allowed(frame, kLastTurn + kLongestFlight, makes_it),
+      // Past its deadline, as after a pause of its agent, a program gets `late` in place of the result. Its spec may
+      // have ended long ago then.
+      const Micros slack = frame.is_late ? frame.at : kLastTurn + kLongestFlight;
+      world.require(frame.trail == 0 || is_allowed(frame, slack, makes_it),
                     "{} had a result of {} at {}, of a spec that is not in force", frame.node, id, frame.at);
     }
     world.count("frames held against the specs in force", log.sent.size());
