@@ -227,6 +227,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 - [second-reading-for-0.7.0](second-reading-for-0.7.0.md): verdicts on the tests that this release changed.
 - [second-reading-of-late-frames-and-triggers](second-reading-of-late-frames-and-triggers.md): the same for late frames, triggers and crowds. A weakened trial was taken back.
+- [second-reading-of-defaults-and-parts](second-reading-of-defaults-and-parts.md): the same for default waits, parts and the one repair policy. Seven changes were weaker.
 - [outside-check-of-rings-and-triggers](outside-check-of-rings-and-triggers.md): rings, groups, triggers and held results under faults, and five finds.
 - [outside-check-of-0.7.0](outside-check-of-0.7.0.md): records under faults, held against each promise.
 - [silent-regions-on-passive-switches](silent-regions-on-passive-switches.md): why half of those seeds failed.
