@@ -318,7 +318,7 @@ struct BeginDuty {
   Duty duty;
   bool attached = false;
   bool is_triggered = false;
-  TAGS(chain = 1, duty = 2, attached = 3, is_triggered = 5);
+  TAGS(chain = 1, duty = 2, attached = 3, is_triggered = 6);
 };
 
 // Periods that do not end by `until_us` were not due. If an attached chain ends while it has no duty, its sinks get one
