@@ -211,6 +211,56 @@ TEST(TriggeredCamera, AResultIsHeldUntilItsTimeAfterTheTriggerAndThePathIsToldMe
   EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
 }
 
+TEST(TriggeredCamera, N2801TheSinksNextHostTellsOfThePathOnlyAfterTheLastHeldResult) {
+  PartLine plant(Wiring::two_hosts);
+  plant.spec.deadline_us = 700'000;
+  plant.spec.deliver_at_us = 600'000;
+  plant.admit(plant.spec);
+  plant.run_parts(kSecond);
+  for (int round = 0; round < 4; ++round) {
+    SCOPED_TRACE(round);
+    const NodeIndex former = plant.heard().back().agent;
+    const NodeIndex next = former == edge_of(1) ? edge_of(2) : edge_of(1);
+    // That program then knows nothing of the count that its host has kept from an earlier stint.
+    plant.parts.end_process({attachment::Role::sink, plant.plant->nodes()[plc_of(2)].id, "c"}, next);
+    const std::size_t before = plant.log().of_path.size();
+    plant.set_mode(former, Mode::draining);
+    plant.expect_results_for(2 * kSecond);
+    plant.set_mode(former, Mode::open);
+    Micros last_us = 0;
+    for (const Parts::Heard& word : plant.heard()) last_us = word.agent == former ? word.at : last_us;
+    const auto of_path = std::span(plant.log().of_path).subspan(before);
+    const auto first = std::ranges::find(of_path, next, &Parts::Heard::agent);
+    ASSERT_NE(first, of_path.end());
+    EXPECT_GT(first->at, last_us);
+  }
+  EXPECT_EQ(plant.doubts(), 0);
+}
+
+// The host's last instance had no part, and came sooner after its release than the first of its next stint does.
+TEST(TriggeredCamera, N2803AHostThatGetsTheSinkBackDoesNotCallThePathLost) {
+  PartLine plant(Wiring::two_hosts);
+  plant.spec.trigger.min_gap_us = plant.spec.period_us = 200'000;
+  plant.spec.deadline_us = 400'000;
+  plant.admit(plant.spec);
+  const auto run_without = [&](NodeIndex host, int periods) {
+    plant.set_mode(host, Mode::draining);
+    for (int part = 0; part < periods; ++part) {
+      plant.run(plant.spec.period_us);
+      plant.trigger();
+    }
+    plant.set_mode(host, Mode::open);
+    EXPECT_NE(plant.heard().back().agent, host);
+  };
+  for (int periods = 6; periods <= 10; ++periods) {
+    SCOPED_TRACE(periods);
+    plant.run(2 * kSecond);
+    run_without(plant.log().of_path.back().agent, periods);
+    run_without(plant.heard().back().agent, 6);
+  }
+  EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
+}
+
 TEST(TriggeredCamera, ATrialStaysOpenUntilAPartHasTestedIt) {
   PartLine plant(Wiring::one_host);
   plant.spec.trigger.min_gap_us = kLongestGap;

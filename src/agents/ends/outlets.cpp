@@ -703,10 +703,13 @@ void Outlets::hand_on_parts(const Outlet& outlet) {
 
 Micros Outlets::tell_of_path(Outlet& outlet, const Moment& now) {
   if (!outlet.parts) return kNever;
-  std::optional<attachment::Result> word = outlet.parts->word_of_path(now);
+  const std::optional<Stints::Window> stint = window_of(outlet, now.plant);
+  // The host before may still hold results.
+  if (stint && now.plant < stint->from_us) return outlet.forecast.empty() ? kNever : stint->from_us;
+  std::optional<attachment::Result> word = outlet.parts->word_of_path(stint ? stint->first_us : kNever, now);
   const auto& [chain, sink] = *outlet.key;
   const dataplane::SimulatedNode* node = word ? fabric_.node(sink) : nullptr;
-  if (node != nullptr && !node->silent && !outlet.may_be_replaced && window_of(outlet, now.plant))
+  if (node != nullptr && !node->silent && !outlet.may_be_replaced)
     host_.deliver({attachment::Role::sink, node->spec.id, chain}, std::move(*word));
   return outlet.forecast.empty() ? kNever : outlet.parts->next_look();
 }

@@ -158,20 +158,22 @@ void PartWords::hear(const attachment::Instance& instance, const Message& messag
   silent_from_us_ = now.plant + kLongestSilence;
 }
 
-std::optional<Result> PartWords::word_of_path(const Moment& now) {
+std::optional<Result> PartWords::word_of_path(Micros first_us, const Moment& now) {
   if (now.plant >= silent_from_us_) {
     silent_from_us_ = kNever;
     note_path(latest_, Cause::lost);
   }
   const bool is_due = path_ != path_told_ || skipped_ > 0 || now.plant >= told_us_ + kTellOfPathEvery;
-  if (!std::exchange(has_news_, false) || !is_due) return std::nullopt;
+  if (!std::exchange(has_news_, false) || !is_due || micros(latest_.name) < first_us) return std::nullopt;
   std::tie(path_told_, told_us_) = std::tie(path_, now.plant);
+  // The count is an earlier stint's until one of this stint's manifests has had its turn.
+  const bool has_count = last_told_us_ >= first_us && left_us_ == kNever;
   // Nothing is lost if it is taken late.
   return Result{.instance = latest_,
                 .deadline = host_time(now.local + kSecond),
                 .cause = path_,
-                .skipped = std::exchange(skipped_, 0),
-                .place = place_,
+                .skipped = has_count ? std::exchange(skipped_, 0) : 0,
+                .place = has_count ? place_ : attachment::Place{},
                 .is_idle = true};
 }
 

@@ -51,7 +51,8 @@ class PartWords {
   // A message has come. It says how the path does at once, even if its word has to wait.
   void hear(const attachment::Instance& instance, const Message& message, const Moment& now);
   // Call it after `tell` and `hear`, and at the plant time `next_look`.
-  std::optional<attachment::Result> word_of_path(const Moment& now);
+  // `first_us` is that of the present stint, or kNever while another host has the sink.
+  std::optional<attachment::Result> word_of_path(Micros first_us, const Moment& now);
   [[nodiscard]] Micros next_look() const { return silent_from_us_; }
 
  private:
