@@ -147,6 +147,23 @@ TEST(HostPact, IsWhatKeepsAHostThatIsCutOffFromServingOn) {
   EXPECT_FALSE(Pair({.from_controller = {Cut{kRepair}}, .has_pact = false}).is_once_and_in_order());
 }
 
+// The chain has moved to the other host meanwhile, and has then been given another sink.
+TEST(HostPact, N2841ATableThatLacksAnEndDoesNotMakeAHostSureOfItAgain) {
+  const HostPact::Key key("c", {kDevice});
+  const auto serves_after = [&](Micros silence_us) {
+    HostPact pact(2);
+    pact.set_hosts({{kDevice, {{0}, {1}}}}, {kBegin, kBegin});
+    pact.set({"c", {{key.second, 0, kSecond}}, kSecond, 1}, {kBegin, kBegin});
+    pact.note_informed(kBegin);
+    const HostPact::Moment back{kBegin + silence_us, kBegin + silence_us};
+    pact.set({"c"}, back);
+    pact.note_informed(back.local);
+    return pact.serve(key, Instance(Cycles(Duty{.period_us = kCycle}), back.plant - kCycle), back);
+  };
+  EXPECT_TRUE(serves_after(100 * kMs));
+  EXPECT_FALSE(serves_after(2 * kSecond));
+}
+
 TEST(HostPact, CostsNoCycleWhileTheHostsHearEachOther) {
   const Cut early{kBegin + 100 * kMs};
   for (const auto& cuts : {std::array{early, Cut{}}, {Cut{}, early}, {early, early}})

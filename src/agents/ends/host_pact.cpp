@@ -117,7 +117,11 @@ void HostPact::set(const protocol::SetStints& news, const Moment& now) {
        ++left) {
     if (by_end.contains(left->first.second) || left->second.forget_local != kNever) continue;
     forget_later(left->first, now.local);
-    left->second.awaits_since_local = left->second.last_informed_local = kNever;
+    // The ledger has forgotten any handover that this agent has missed, so only the other hosts can tell of it.
+    End& end = left->second;
+    const bool may_have_missed = !news.is_next && !would_have_heard(left->first, now.local);
+    end.awaits_since_local = kNever;
+    end.last_informed_local = may_have_missed ? std::min(end.last_informed_local, informed_local_) : kNever;
   }
   for (auto& [hosted, stints] : by_end) {
     const Key key(news.chain, hosted);
