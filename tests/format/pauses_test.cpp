@@ -30,6 +30,7 @@ TEST(Pauses, AreInheritedByStagesSendersAndLinksBetweenAgents) {
   EXPECT_EQ(name_of(layout.nodes[1].stall.value()), "calm");
   EXPECT_EQ(name_of(layout.nodes[2].jitter), "rough");
   std::vector<std::string> of_links;
+  of_links.reserve(layout.links.size());
   for (const Link& link : layout.links) of_links.push_back(name_of(link.jitter));
   EXPECT_THAT(of_links, ::testing::ElementsAre("calm", "calm-or-rough", "open", ""));
   EXPECT_EQ(layout.profiles.back().table, (std::vector<Jitter::Point>{{50, 1}, {100, 0.5}, {500, 0.1}, {900, 0}}));

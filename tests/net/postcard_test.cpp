@@ -79,7 +79,7 @@ class Postcards : public ::testing::Test {
     for (const Micros patience = monotonic_now() + 60 * kSecond; monotonic_now() < patience;) {
       near_->ask("ask");
       run_until_answers(1);
-      const std::string answer = std::exchange(answers_, {}).at(0);
+      std::string answer = std::exchange(answers_, {}).at(0);
       if (std::exchange(heard_, {}) == std::vector<std::string>{"postcard ask"}) return answer;
     }
     ADD_FAILURE() << "no postcard has come";

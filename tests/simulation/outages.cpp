@@ -552,6 +552,7 @@ void Outages::require_no_doubted_place(const Chain& before) const {
   if (has_place()) return;
   for (const PartIndex part : doubted) planner.set_open(part, true);
   std::vector<std::string> names;
+  names.reserve(doubted.size());
   for (const PartIndex part : doubted) names.push_back(tables.plant->part_id(part));
   world_.require(!has_place(), "{} is revoked while a place for it is in doubt for no fault of its own: {}",
                  before.id(), fmt::join(names, " "));

@@ -178,6 +178,7 @@ double backlog_of_both(const Plant& plant, ResourceIndex link, const Port& port,
     }
   }
   std::vector<Feed> feeds;
+  feeds.reserve(cables.size());
   for (const auto& [input, feed] : cables) feeds.push_back(feed);
   return backlog_of(feeds, static_cast<double>(plant.capacity(link)) / plant.timing().slot_us);
 }
