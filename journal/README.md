@@ -230,6 +230,9 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [second-reading-of-defaults-and-parts](second-reading-of-defaults-and-parts.md): the same for default waits, parts and the one repair policy. Seven changes were weaker.
 - [outside-check-of-rings-and-triggers](outside-check-of-rings-and-triggers.md): rings, groups, triggers and held results under faults, and five finds.
 - [outside-check-of-0.7.0](outside-check-of-0.7.0.md): records under faults, held against each promise.
+- [second-reading-of-defaults-and-parts](second-reading-of-defaults-and-parts.md): seven weakened checks, and how each was made strict again.
+- [outside-check-of-defaults-and-parts](outside-check-of-defaults-and-parts.md): eleven records with default settings under faults, and seven finds.
+- [a-newcomers-eight-cameras](a-newcomers-eight-cameras.md): what a newcomer had to read and to guess.
 - [silent-regions-on-passive-switches](silent-regions-on-passive-switches.md): why half of those seeds failed.
 - [checking-levels](checking-levels.md): the ports' levels from outside, and the small class on Linux bridges.
 - [ci-in-fifteen-minutes](ci-in-fifteen-minutes.md): what each step towards a shorter CI gains.
