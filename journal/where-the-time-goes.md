@@ -354,3 +354,118 @@ In the second run the agents never all connected. At its end 5,617 of 75,000 cha
 **The question, written before the run.** One machine cannot carry the campus's 1,000 whole agents. With passive switches, hosted devices, real programs and default settings,
 does it start all together, load, and run ten minutes of changeovers and faults with no lapse? What do its sinks hear, and where does the time go? Does it also start with an agent on every switch?
 A tenth of the campus runs first, to show what the network between the machines costs.
+
+**It starts in 2.5 s, loads in 19 s, and runs its ten minutes with no wrong result and no collapse. But it misses the two seconds for a room, and 97.2% of its real frames are on time. With an agent on every switch it did not settle.**
+
+`bench/campus/run.py` ran on 104 virtual machines: three controllers with 8 cores each, a client, and 100 machines of 4 cores for ten servers each. The plant is `generate --topology campus --edge-nodes 1000 --hosted`, with 2,140 passive switches and 15,000 chains.
+Each server has a whole agent and a process of programs, with TLS and default settings. The changeover has 20 changes a second. A fault pauses servers for 12 s, and the agents simulate the loss of a switch. No device is pinged.
+
+Of the chains, 1,327 are attached, with 79,000 frames and 4.1 GB a second. Their stages compute nothing. The others carry 850,000 simulated frames a second. The agents' machines were then half busy, and the rest was left for a lost room.
+
+| A frame's size | 128 B | 400 B | 8 kB | 60 kB | 0.3 MB | 1.6 MB | 5 MB | 12 MB | 25 MB |
+|---|---|---|---|---|---|---|---|---|---|
+| Chains attached | 46 | 259 | 365 | 560 | 29 | 16 | 13 | 10 | 29 |
+| Of | 1,235 | 2,486 | 1,503 | 2,239 | 1,791 | 1,490 | 1,815 | 1,229 | 1,212 |
+
+**These machines break the plant's declarations.** A tunnel in user space carries the packets, with a round trip of 2 ms where the plant declares microseconds. Over 100 s the median machine lost 2% of its time to other tenants, and the worst 37%.
+For seconds at a time a machine lost two thirds, and its packets then came 300 ms late. So about 400 ways were degraded at any time, and failures were found after 0.35 s and not 0.06. Times are those at which a client read the event, by clocks that agree within tens of milliseconds.
+
+### Three runs
+
+Each had a new seed and new machines, and ran once. The second had 6 cores for ten servers, which made its hosts no quieter. Much else changed between them, so the gains are not those of the named fixes alone.
+
+| | 1bbe3330, 385 s | 14a90f6f, 275 s | 8914a03f, 600 s | Limit | How the limit is counted |
+|---|---|---|---|---|---|
+| Until all agents are healthy, s | 2.5 | 2.5 | 2.5 | 0.4 | 3,000 handshakes of 3 ms, over 24 cores |
+| Load: until all run, s | 17.7 | 30.4 | **19.5** | 0.8 | `schedule` plans for 0.19 ms a chain, over 24 cores, and 0.7 s to apply them |
+| A room: until 90% of those that get a place run, s | 5.9 | 5.2 | 1.4 | 0.4 | Detection on hosts that are behind, and one entry |
+| Until the last is revoked, s | 7.0 | 6.3 | **2.5** | 0.95 | The final verdict and one entry |
+| Longest time with no answer while a majority ran, s | 8.6 | 3.5 | 0.7 | | |
+| Real frames on time, with no fault | 93.5% | 96.2% | **97.2%** | | |
+| Times that a running chain had no result for 20 s | 67 | 1 | **26** | | |
+| Agents that died | 0 | 22 | 0 | | |
+
+The runs led to four fixes: [the leader's rechecks](bugs/n2760-a-recheck-for-each-lost-race.md), [escapes in a loop](bugs/n2761-escapes-in-a-loop.md), [running with no result](bugs/n2762-running-without-a-result.md) and [agents that died](bugs/n2763-agents-die-after-a-stall.md).
+No run on one machine had shown any of them. All that follows is of the third run.
+
+### Phases
+
+Seconds until half, 90% and all of the chains had passed. The load admitted 14,623 chains in 5.3 / 13.2 / 15.4 s, where `schedule` admits 14,627. They ran after 5.4 / 13.4 / 19.5 s, but for one.
+
+| Fault | Chains on it | Displaced | Running again | Revoked | When | Past 2 s |
+|---|---|---|---|---|---|---|
+| A server | 18 | 0.35 | 0.46 / 0.49 / 0.50 | 0 | | 0 |
+| A rack | 152 | 0.35 | 0.49 / 1.14 / **3.91** | 57 | 1.58 / 1.59 / 1.59 | 1 |
+| A room of 50 servers | 877 | 0.49 | 0.82 / 1.39 / **4.23** | 383 | 1.57 / **2.46** / 2.46 | **119** |
+| A room and the leader | 917 | 0.54 to 0.68 | **2.06** / 3.11 / 5.41 | 344 | **2.58** / 3.22 / 5.44 | **659** |
+| Two rooms, 0.5 s apart, from the first | 1,785 | 1.21 at most | **2.09** / 2.73 / 9.31 | 722 | **3.20** / 4.22 / 4.72 | **1,068** |
+| A core switch, with the default trees | 561 | 0.55 | 0.76 / 1.17 / 1.55 | 356 | 1.28 | 0 |
+| All controllers restart as a rack fails | 245 | 3.35 | **4.63** / 4.72 / 11.22 | 32 | **4.67** | **245** |
+
+In each of the three faults of rooms, one chain had not settled after 12 s. No read was answered for 0.6 s when the leader was paused, and for 2.3 and 2.8 s when all controllers restarted, the second time with another 0.7 s soon after. There was no other gap of half a second, and no other election.
+The client began 5.6 s late. Its changes were decided after 12 ms at the median, but after **13.7 s at p99,** and one of 11,926 got no answer in 30 s. The long waits came with the faults, but also at a few other times. We did not trace them.
+
+### What the sinks heard
+
+No sink got wrong bytes, or a word twice or out of order. Devices changed their host 4,360 times, and no two hosts gave results for the same cycle. In 26 of those changes the next host's first result came up to 14 ms before the last one's, by two machines' clocks. That is within their error, so it proves nothing either way.
+The last ledger passed `verify`, and no two controllers had different statuses at one revision.
+
+| With no fault | On time | Misses |
+|---|---|---|
+| 310 million simulated frames | 99.965% | Half `lost`, and half `host_lag` |
+| 28 million real frames | 97.2% | 40% `overran`, 33% `host_lag`, 25% `jitter` |
+
+| Results at the real sinks, by period | 4 ms | 8 ms | 20 ms | 40 ms | 250 ms, of 12 MB |
+|---|---|---|---|---|---|
+| All | 92.8% | 97.5% | 98.6% | 98.7% | 91.6% |
+| While the sink's machine lost under 2% of its time | 95.6% | 99.3% | 99.0% | 98.8% | 89.2% |
+
+- **The hosts'.** A stage that computes nothing can only overrun if it gets no core. With no fault, chains were displaced 5,257 times, and 66 were revoked. Of the 2,651 displacements that named a server, 2,460 named one whose machine had just lost over 40% of a second. The others named a way or another part.
+- **Ours (N2764).** Chains of 40 ms have over 100 ms to spare, and still lose 1.2% on quiet machines. Running chains went without a result for over 20 s 26 times, and once for 142 s. The three longest gaps began within 40 ms of a status that named a degraded way.
+  We suspect a move whose new grant never passes its trial, while both grants keep to booked times that these hosts always miss. We have not confirmed it.
+
+### What the machines did
+
+| Up to the 90% | The leader's 8 cores | Its busiest threads, in cores | Its disk | It sent, Mbit/s | The median agents' machine |
+|---|---|---|---|---|---|
+| Load | 58% busy | Background planners 0.8, repair 0.6, `controller` 0.5, admission 0.5, `decider` 0.4 | 6% | 69 | 41% busy |
+| The changeover, with no fault | 41% | Repair 0.7, `judge` 0.6, `controller` 0.3 | 8% | 30 | 54% |
+| A room | 65% | **Repair 2.2,** `judge` 0.5, `decider` 0.5 | 8% | 51 | 53% |
+| A room and the leader | 67% | Repair 1.4, admission 0.6, `decider` 0.6, `controller` 0.5 | 7% | 48 | 54% |
+| All controllers restart | 79 to 82% | **Handshakes 2.0 to 2.4,** `controller` 0.8, repair 0.8 | 2% | 66 | 56% |
+
+The tunnel and other processes that are not ours took 1 to 1.5 cores of each controller, and 105 of the agents' 400 cores. The agents took 24 cores with no chain. Loaded, their control sides took 63, their carriers 36, and the programs 8.
+A loaded agent sends about 2,200 packets a second to other machines. In a profile on one machine nearly half of its time was the kernel's, and 22% was in the control side's `sendmsg`.
+
+### Why the last were last
+
+Only the first two runs were profiled, so these causes are inferred from the threads and the events.
+
+| Job | What we saw | Likely cause | Kind |
+|---|---|---|---|
+| Load | No thread was full, and the controllers were half idle. Noise kept the judge and the repairs at work. | Few background planners, on slower cores | Waiting for others |
+| A room, revocations | The repair planners were busy until the end. | Whole searches for chains that have no place | More work |
+| Any fault, the very last | They ran seconds after the rest. For most faults the longest gap at a real sink was as long. | An attached chain's repair must bring a result, and its ways are degraded. | A slower network |
+| Restart | Handshakes were the largest share. | 3,000 of them, beside the replay of the log | More work |
+
+### With an agent on every switch
+
+The same machines ran 3,140 agents, started all together, with no real frames.
+
+| | Start | Then |
+|---|---|---|
+| 1bbe3330 | All were healthy after 13.5 s, with one further election. | It loaded 14,461 chains in 12.8 s. |
+| 8914a03f, first try | The start was watched for only 3 s, by our mistake. | After 25 to 30 s, 2,300 to 3,100 were healthy. |
+| 8914a03f, second try | 90% were healthy after 10.5 s, and all after 32.5 s, with one further election. | **Between 1,300 and 3,140 were healthy until the watch ended at 45 s.** A read took 0.5 s at the median. We got no record of a load. |
+
+**So this start is not solved (N2765).** A controller's machine sent 20,000 to 70,000 packets a second in both builds, and the tunnel then took about two cores. No controller was half busy as the watch ended.
+In both builds each agent changed its controller over ten times. We suspect that the tunnel is full, that agents then leave a controller that answers late, and that this fills the next one's.
+The later build sends beats as datagrams, which no full queue holds back. One run of the earlier build is too few to call that the cause.
+
+### What to do next
+
+1. **Run 3,140 agents with and without datagrams,** and let agents stay with a controller when all are equally late.
+2. **Confirm N2764,** and let the grant that still has the frames go on late during a move.
+3. **Find the changes that wait for seconds.**
+4. **Let the followers search for a room's chains.** They were two thirds idle.
+5. **Run on real servers.** These machines cannot show 99.9%.

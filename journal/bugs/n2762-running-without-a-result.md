@@ -10,3 +10,5 @@
 **Fix.** A grant that is active, and is no candidate of a change, may go early and late at once. Nothing would go back if it failed, so its booked times have nothing to prove.
 
 **Test.** `EarlyStarts.AChainsOnlyGrantNeedNotWaitUntilItsSinkHasHadAResult`.
+
+**Still open (N2764).** The last run still had 26 such gaps in ten minutes. They seem to begin when a move does.
