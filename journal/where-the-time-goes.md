@@ -386,7 +386,7 @@ Each had a new seed and new machines, and ran once. The second had 6 cores for t
 | Agents that died | 0 | 22 | 0 | | |
 
 The runs led to four fixes: [the leader's rechecks](bugs/n2760-a-recheck-for-each-lost-race.md), [escapes in a loop](bugs/n2761-escapes-in-a-loop.md), [running with no result](bugs/n2762-running-without-a-result.md) and [agents that died](bugs/n2763-agents-die-after-a-stall.md).
-No run on one machine had shown any of them. All that follows is of the third run.
+All that follows is of the third run.
 
 ### Phases
 
@@ -420,7 +420,8 @@ The last ledger passed `verify`, and no two controllers had different statuses a
 | All | 92.8% | 97.5% | 98.6% | 98.7% | 91.6% |
 | While the sink's machine lost under 2% of its time | 95.6% | 99.3% | 99.0% | 98.8% | 89.2% |
 
-- **The hosts'.** A stage that computes nothing can only overrun if it gets no core. With no fault, chains were displaced 5,257 times, and 66 were revoked. Of the 2,651 displacements that named a server, 2,460 named one whose machine had just lost over 40% of a second. The others named a way or another part.
+- **The hosts'.** The stages compute nothing, so they overran for want of a core, or because a server's programs share one thread, which also fills the large pictures. We did not tell those two apart.
+  With no fault, chains were displaced 5,257 times, and 66 were revoked. Of the 2,651 displacements that named a server, 2,460 named one whose machine had just lost over 40% of a second. The others named a way or another part.
 - **Ours (N2764).** Chains of 40 ms have over 100 ms to spare, and still lose 1.2% on quiet machines. Running chains went without a result for over 20 s 26 times, and once for 142 s. The three longest gaps began within 40 ms of a status that named a degraded way.
   We suspect a move whose new grant never passes its trial, while both grants keep to booked times that these hosts always miss. We have not confirmed it.
 
@@ -458,7 +459,7 @@ The same machines ran 3,140 agents, started all together, with no real frames.
 | 8914a03f, first try | The start was watched for only 3 s, by our mistake. | After 25 to 30 s, 2,300 to 3,100 were healthy. |
 | 8914a03f, second try | 90% were healthy after 10.5 s, and all after 32.5 s, with one further election. | **Between 1,300 and 3,140 were healthy until the watch ended at 45 s.** A read took 0.5 s at the median. We got no record of a load. |
 
-**So this start is not solved (N2765).** A controller's machine sent 20,000 to 70,000 packets a second in both builds, and the tunnel then took about two cores. No controller was half busy as the watch ended.
+**So this start is not solved (N2765).** A controller's machine sent 20,000 to 70,000 packets a second in both builds, and the tunnel then took up to two cores. No controller was half busy as the watch ended.
 In both builds each agent changed its controller over ten times. We suspect that the tunnel is full, that agents then leave a controller that answers late, and that this fills the next one's.
 The later build sends beats as datagrams, which no full queue holds back. One run of the earlier build is too few to call that the cause.
 

@@ -1,6 +1,6 @@
 # N2761: chains left degraded ways in a loop
 
-**Found by** a tenth of [the hosted campus on separate machines](../where-the-time-goes.md#the-hosted-campus-on-separate-machines), with no fault. Its 1,467 chains had 16,486 revisions in 45 s, and one of them had 444.
+**Found by** a tenth of [the hosted campus on separate machines](../where-the-time-goes.md#the-hosted-campus-on-separate-machines), with no fault. Its 1,467 chains had 16,486 revisions in the 30 s from the start of its load, and one of them had 444.
 
 **Cause.** The network was a millisecond or more slower than the plant declared. A way is measured by the real frames on it, so each new way was degraded 30 to 100 ms after a chain had moved there.
 All escapes share a budget of 50 a second, which the highest priorities used up for ever. A lower one that a move could have helped stayed where it was.
