@@ -5,7 +5,7 @@
 namespace hollowmere::repair {
 namespace {
 
-// N2761: where every way turned out degraded, one chain moved 70 times in 45 s.
+// N2761: where every way turned out degraded, one chain had 444 revisions in 30 s.
 TEST(EscapeBudgetTest, AChainThatKeepsMovingWaitsLongerEachTimeAndHoldsUpNoOther) {
   EscapeBudget budget(1'000);
   const HostTime start = host_time(3'600 * kSecond);
