@@ -45,8 +45,8 @@ class FailureTrial:
                 "verdicts_n_first_last_s": self.verdicts(), **self.site.summary()}
 
     def touches(self, status: Json) -> bool:
-        return any((hop.get("link") or hop.get("node")) in self.parts
-                   for grant in status["grants"] for hop in grant["hops"])
+        return any(hop.get(key) in self.parts for grant in status["grants"] for hop in grant["hops"]
+                   for key in ("link", "node", "from", "to"))
 
     def counts(self) -> dict[str, Json]:
         return {row["id"]: row for row in self.site.get("/v1/delivery")["chains"]}
