@@ -470,3 +470,59 @@ The later build sends beats as datagrams, which no full queue holds back. One ru
 3. **Find the changes that wait for seconds.**
 4. **Let the followers search for a room's chains.** They were two thirds idle.
 5. **Run on real servers.** These machines cannot show 99.9%.
+
+## On an idle machine (f5806907)
+
+**One node's outage is back at 80 ms, and no failure of the hosted campus took 2 s on one machine. Forty nodes are 10 ms worse, a full plant still takes up to 3 s, and this machine is given only 50 to 60 control loops.**
+All runs had a virtual machine of 32 cores to themselves. Its host withheld up to 4.6 core-seconds from a run of 50 to 125 s.
+
+### The steelworks
+
+`hollowmere bench --seed 8377` ran alternately with 1bbe3330. All checks passed, and no chain was revoked. The host was noisiest in the first run before and the second run now.
+
+| Figure | Before | Now | Aim |
+|---|---|---|---|
+| Core-seconds that the host withheld | 4.1; 0.6; 2.4 | 1.0; 4.6; 0.4 | |
+| Chains held, tree | 4,500; 4,491; 4,528 | 4,507; 4,500; 4,498 | |
+| Ring | 1,154; 1,155; 1,151 | 1,155; 1,158; 1,152 | |
+| Line | 1,154; 1,151; 1,163 | 1,147; 1,155; 1,154 | |
+| Outage p99 in ms, one node | 300; 130; 130 | 80; 80; 80 | 80 |
+| Eight nodes and the leader | 110; 110; 110 | 110; 100; 120 | |
+| A switch | 310; 130; 140 | 130; 140; 140 | |
+| Forty nodes | 130; 120; 130 | **140; 140; 140** | 110 |
+| Until the last of their chains runs, ms | 109; 94; 103 | 104; 108; 108 | |
+| Wait for `admitted` in ms, median | 1.93; 1.94; 1.94 | 1.86; 1.88; 1.91 | |
+| p99 | 3.3; 3.3; 3.3 | 3.1; 3.5; 3.3 | |
+| Wait for `running`, median | 4.74; 4.38; 4.90 | 4.55; 4.82; 4.59 | |
+| Decisions a second | 24,038; 26,235; 24,593 | 25,674; 22,553; 26,068 | |
+| Their p99, ms | 52; 132; 50 | 85; 53; 54 | |
+
+Outages come in steps of one cycle of 10 ms, so forty nodes may have lost only a few milliseconds. We did not trace it.
+
+### The hosted campus
+
+Only the new code ran, on seeds 8811 to 8813 of `generate`, with no attached chain. The 1.79; 1.61; 1.86 s of c4b144aa were on another generator's campus, whose rooms had 1,076 to 1,418 chains against 830 here, so they do not compare closely.
+[The figures](../docs/figures.md#a-campus) have the runs with 16 agent processes. Their scenario pauses `b4`'s servers at 8 s, `b7`'s and the leader at 19 s, `b10`'s at 31 s, `b13`'s at 31.5 s, and `b16-door0` at 43 s. Each is back after 4 to 5 s.
+All their checks passed, no healthy chain was displaced, and a load took 4.5; 3.7; 3.6 s against an aim of 3. The yardstick's pass saw the plant before its changeover, so the 47% against 43% of one seed neither shows nor rules out the aim of 2% more.
+
+The same rooms ran under `bench/scale/agents.py --full`, with an agent core for each server. The host withheld 0.5 to 1.6 core-seconds.
+
+| Seconds | Half of those with a place run | 99% | All run or are revoked | Aim |
+|---|---|---|---|---|
+| A room, during 20 changes a second | 0.51; 0.50; 0.48 | 1.05; 1.06; 1.08 | 1.56; 1.53; 1.55 | 1.6 |
+| A room and the leader | 0.46; 0.44; 0.49 | 1.29; 1.21; 1.02 | 1.55; 1.57; 1.56 | 1.6 |
+| Two rooms: the second | 0.54; 0.52; 0.46 | 1.38; 1.01; 1.26 | **1.69; 1.67; 1.72** | 1.6 |
+
+The load took 4.6; 4.9; 5.4 s with the client's start. **The slowest put during a room's loss waited 1.4 to 1.5 s,** where the median took 5 ms. In the first row 2; 0; 1 of the room's chains were never reported as displaced. We take them for chains that the changeover had retired.
+The median revocation mostly comes at 1.53 s, so the last still wait for the net's fixed time.
+
+In [the repairs alone](../docs/figures.md#large-failures), 90% of a hosted room's chains with a place ran after 0.98; 0.41; 0.98 s. **A plant that is 95% full misses the two seconds on an idle machine too,** in four of five runs, so [the busy machine](one-repair-policy.md#the-result) was not the cause.
+Those plants come from the testers' generator. A third with hosts was not ready within the time that we gave it.
+
+### Control loops
+
+**`bench/ingest/run.py --path vplc --chains 1000 --server-cores 3` was given 53; 60; 50 loops on four cores here, and 195 on the busy machine.** All were on time for 20 s, and the agent took 0.3 cores.
+The agent [times itself](small-frames.md#the-timing) once. In six more starts it found 9 to 18 µs for a turn and was given 50 to 100 loops, where the busy machine found 4.7 µs. A frame really took 45 to 49 µs here, and 35 there.
+So this machine is slower, and the timing overstates by how much. One of those six starts ran for 1 s at 122 µs a frame, and had only 42% on time. We traced neither.
+
+[Beside the batcher](../docs/figures.md#beside-a-plain-batcher), the medians are as on the busy machine. One of two seeds missed 26 frames with 35 cameras and 32 with 36, where the batcher missed none with 38. The trial beside a slow model did not finish within our limit.
