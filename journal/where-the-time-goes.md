@@ -461,11 +461,29 @@ The same machines ran 3,140 agents, started all together, with no real frames.
 
 **So this start is not solved (N2765).** A controller's machine sent 20,000 to 70,000 packets a second in both builds, and the tunnel then took up to two cores. No controller was half busy as the watch ended.
 In both builds each agent changed its controller over ten times. We suspect that the tunnel is full, that agents then leave a controller that answers late, and that this fills the next one's.
-The later build sends beats as datagrams, which no full queue holds back. One run of the earlier build is too few to call that the cause.
+
+**The question for a fourth cluster, written before the run:** are the later build's [postcards](beats-by-postcard.md) the cause, or is it chance or something else? One machine has no such network, so it cannot tell.
+
+**They are not needed for it: the earlier build fails too, and so does the later one without them.** The builds took turns on 104 new machines of the same sizes, with one plant and no chain. Each start was watched for 45 s, and each controller was asked once a second.
+The table has one figure for each start. Bold ones collapsed. The kernel's counts at one controller confirm that no datagram came where none should.
+
+| | First seen all healthy, s | Fewest healthy from 25 s on | A read then, median, ms |
+|---|---|---|---|
+| 4966e37b | 8.5; 6.5; 7.5; 2.5 | **61; 27; 22; 375** | 378; 655; 1,263; 663 |
+| The same, patched to send no postcard | 7.5; 2.5; 5.5; 2.5 | **116;** 3,024; **16;** 3,119 | 742; 9; 646; 345 |
+| The same, patched to send none for 5 s after a late or missing reply | 20.5 | **15** | 298 |
+| 1bbe3330 | 9.5; 4.5; 4.5; 8.5 | 3,119; 2,743; **507; 382** | 12; 80; 129; 268 |
+
+- **The agents get in, and then do not stay.** In every start some controller saw all of them healthy, and in none did all stay so. The earlier build's one good run was luck.
+- **Postcards may make it worse.** Four of four starts collapsed with them, and four of eight without. Chance alone gives that one time in seven. The later build's collapses were also deeper and its reads slower, with postcards or without.
+- **The machines differed between starts.** In both collapses without postcards on the later build, one controller's machine lost 40% of its time to other tenants. But three collapses with postcards, and one of the earlier build, came with at most 12%.
+- **We still suspect the tunnel.** No controller's machine was over 62% busy from 25 s on. In every start the busiest tunnel took, with other processes that are not ours, 2.0 to 2.3 cores, and no machine sent over 60,000 packets a second. We did not measure its queues.
+
+Neither patch was kept.
 
 ### What to do next
 
-1. **Run 3,140 agents with and without datagrams,** and let agents stay with a controller when all are equally late.
+1. **Let agents stay with a controller when all are equally late,** and run the 3,140 again.
 2. **Confirm N2764,** and let the grant that still has the frames go on late during a move.
 3. **Find the changes that wait for seconds.**
 4. **Let the followers search for a room's chains.** They were two thirds idle.
