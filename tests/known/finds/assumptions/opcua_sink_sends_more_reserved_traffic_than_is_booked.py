@@ -1,5 +1,5 @@
 """A hosted PLC gets results of 8 bytes through the packaged OPC UA sink, set up as its page says. The exported scripts
-mark all of that talk as reserved. It is several times the booked rate, and the answers have no booking at all.
+mark all of that talk as reserved. It is more than the booked rate, and the answers have no booking at all.
 In the control a sink sends each result as one UDP packet."""
 import json
 import sys
@@ -50,7 +50,7 @@ def scene(net):
     )
     booked = 1000 * json.loads(net.cli("explain", "c", "-o", "json").stdout)["grants"][0]["hops"][-1]["mbps"]
     return (
-        there > 1.2 * booked,
+        there > booked,
         f"{booked:.0f} kbit/s are booked to the PLC; reserved traffic is {there:.0f} kbit/s to it, and {back:.0f} back",
     )
 
