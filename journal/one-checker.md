@@ -65,7 +65,7 @@ Two things are allowed that the base did not allow, since it never met them: a c
 ## Stalls
 
 CI used to drop a timed rule for a whole run after one stall anywhere: 4 ms dropped the gap's rule, so on a busy machine it never applied. `check/` let a stall of any
-core excuse every chain. Now each violation asks for a stall on its own chain's path, in its own time, and [as long as it takes to cause it](../docs/internals/checkers.md#stalls).
+core excuse every chain. Now each violation asks for a stall on its own chain's path, in its own time, and [as long as it takes to cause it](../docs/internals/checkers.md#the-history-checker).
 
 The meter reads how long each thread has waited for a core, 50 times a second, and adds the time that the hypervisor stole from the core on which it ran.
 The sleepers that `check/` pinned to eight cores are gone: they measured their own lateness, and not an agent's. Threads of idle priority do not count,

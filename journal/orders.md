@@ -49,7 +49,7 @@ An agent needs about 0.3 s to miss its controller. Until it has asked its neighb
 ### How a grant starts
 
 A new grant's source probes each of its **branches**: the hops in a row to a sink, or to a join that another branch goes on through.
-It releases once all of them have answered, and [its order](../docs/internals/agents.md#orders) allows. The grant becomes `active` when a controller has heard that from every source.
+It releases once all of them have answered, and [its order](../docs/internals/life-cycle.md#grants-and-orders) allows. The grant becomes `active` when a controller has heard that from every source.
 A grant also releases once its second copy and one of its fallbacks have answered, so that the fallback has frames to carry.
 For a running chain with protection or a standby, a source says so a deadline later, when no frame is left that only the old grants have.
 

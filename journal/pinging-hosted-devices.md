@@ -11,7 +11,7 @@ a cut left half of the ring `doubted`, and the hosted chains on it `running`, wh
 | ARP | Static entries and routed plants have none. |
 | **ICMP echo along each stretch** | Chosen. `check-network` already relies on it, and the host's own address picks the tree. |
 
-[The manual](../docs/internals/failures.md#hosted-devices) has the rules. These are the reasons for them:
+[The manual](../docs/internals/failures.md#across-passive-switches) has the rules. These are the reasons for them:
 
 - **Twenty pings a second, not a hundred.** A PLC answers in software. A stretch has no fallback, so nothing needs the silence in 14 ms. The price is that a chain leaves a dead stretch after 400 ms instead of 58.
 - **Forty answers in a row before a silence counts.** A device that drops or limits pings must not lose its chains for that.

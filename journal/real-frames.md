@@ -131,7 +131,7 @@ suggests that stolen time is the cause: it was 87.7% on time with 3.05% stolen, 
 The carrier's thread starts with the agent's first [attached program](../docs/programs.md) or chain. It sends each message by the start of
 its slots, and calls each stage by the start of its own. A message that is late for one chance takes the next, or goes on in free room, or is dropped
 and counted. A missing packet is not sent again. A new grant that may release is reported once each sink has had one word over it in time.
-That word may be a result, a skip or a program's failure. Programs are judged by [the checklist](../docs/internals/agents.md#checklists).
+That word may be a result, a skip or a program's failure. Programs are judged by [the checklist](../docs/internals/life-cycle.md#checklists).
 
 ### Parcels
 

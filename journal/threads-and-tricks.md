@@ -95,7 +95,7 @@ A search for copied lines and unused functions in `api/` and `server/` found non
 | `agents`, `api-loop`, `api-accept`, `lookup` | 0 | The agents' and the clients' sockets, TLS, parsing and host names. `agents` also makes each agent's news, and [answers its heartbeats](../docs/internals/failures.md#heartbeats). It uses two threads, and one more for each 1,000 agents, up to eight or three quarters of the cores. |
 | `gossip` | 0 | The other controllers' messages that grow with the plant, such as who was heard and the sinks' counts. They have connections of their own, so proposals and pings never wait behind them. |
 | `tables` | 0 | Makes the agents' slices and tables. |
-| `handshakes` | 10 | Computes the agents' [TLS handshakes](../docs/internals/failures.md#the-line-for-handshakes). |
+| `handshakes` | 10 | Computes the agents' [TLS handshakes](../docs/internals/failures.md#when-controllers-fail-too). |
 | `api-feed`, `api-history` | 3, 10 | The event streams, live and from the past. |
 | `api-pool` | 3 | Large bodies and replies. |
 | `api-huge`, `api-search` | 10 | Backups, plant changes and the history; what-ifs. They read a view. Tokens that only read have threads of their own. `what-if --all` uses up to half of the cores, and as many threads as fit into 512 MiB. |

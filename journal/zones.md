@@ -1,7 +1,7 @@
 # Zones, and gaps within a watchdog
 
 A model that did not write the feature put this page together from its commits (d77dcf0c, 076854fd, fd2f51c5, 6f955188 and 49b95e4d). The numbers of the options that lost were not kept.
-[The planner's page](../docs/internals/planner.md#zones-and-short-gaps) has the rules.
+[The planner's page](../docs/internals/planner.md#standbys) has the rules.
 
 ## The problem
 
