@@ -134,7 +134,7 @@ struct Spec {
   std::uint8_t priority = 5;  // 9 is repaired first
   bool standby = false;
   Written written;
-  double max_miss = kMaxMiss;
+  double max_miss = kMaxMiss;  // for its path. A pool's waits have as much again.
   std::vector<Stage> stages;
   Protection protection = Protection::none;
   std::optional<std::int32_t> survival_us;  // the longest gap in results that such a failure may cause
@@ -148,6 +148,7 @@ struct Spec {
   std::vector<Sink> other_sinks;
   std::string params;  // the JSON text that each turn gets; empty if the spec has none
   Trigger trigger;
+  Pool pool;
   std::vector<Recipe> recipes;  // by name
   // A sink gets no result sooner after its release, or its trigger. Zero if it gets each when that is ready.
   std::int32_t deliver_at_us = 0;
@@ -158,7 +159,8 @@ struct Spec {
   TAGS(id = 1, source = 2, sink = 3, deadline_us = 4, bytes = 5, period_us = 6, release_us = 7, priority = 8,
        standby = 9, written = 10, max_miss = 11, stages = 12, protection = 13, survival_us = 14, attached = 15,
        labels = 16, readmit = 17, rate = 20, other_sources = 30, sink_from = 31, sink_deadline_us = 32,
-       other_sinks = 33, params = 40, trigger = 50, recipes = 51, deliver_at_us = 52, sink_deliver_at_us = 53);
+       other_sinks = 33, params = 40, trigger = 50, recipes = 51, deliver_at_us = 52, sink_deliver_at_us = 53,
+       pool = 54);
 };
 
 using SpecPtr = std::shared_ptr<const Spec>;

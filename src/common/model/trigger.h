@@ -39,6 +39,20 @@ struct Trigger {
   TAGS(min_gap_us = 1, burst = 2);
 };
 
+// Cameras that fire independently of each other, and whose frames one source deals out to `seats` chains in turn.
+// Each of those has this declaration, from which its trigger follows (analysis/pool.h). All zero for any other chain.
+struct Pool {
+  Micros min_gap_us = 0;  // of one camera
+  std::int32_t cameras = 0;
+  std::int16_t seats = 0;
+  std::int16_t seat = 0;  // which of them this chain is
+  bool operator==(const Pool&) const = default;
+
+  explicit operator bool() const { return cameras != 0; }
+
+  TAGS(min_gap_us = 1, cameras = 2, seats = 3, seat = 4);
+};
+
 // Params that a triggered source can pick for one frame, in place of the spec's own.
 struct Recipe {
   std::string name;
