@@ -47,6 +47,14 @@ struct PartsTold {
   TAGS(series = 1, count = 2, ends_us = 3, until_us = 4, none_from_us = 5);
 };
 
+// The same for a chain with a period (ends/untold_cycles.h).
+struct CyclesTold {
+  Micros until_us = 0;       // the end of the last cycle that has been looked at
+  std::uint32_t untold = 0;  // so many of the last have had no word
+  bool operator==(const CyclesTold&) const = default;
+  TAGS(until_us = 1, untold = 2);
+};
+
 // What a host knows of one source or sink.
 struct EndNews {
   std::string chain;
@@ -57,9 +65,10 @@ struct EndNews {
   Micros served_cycle_from_us = 0;
   Micros served_cycle_until_us = 0;
   Micros backlog_until_us = 0;     // the sender's sink has yet to take results, which are good until then; or 0
-  std::optional<PartsTold> parts;  // at the end of the sender's last stint
+  std::optional<PartsTold> parts;  // these two at the end of the sender's last stint
+  std::optional<CyclesTold> cycles;
   TAGS(chain = 1, end = 2, version = 3, stints = 4, served_us = 5, served_cycle_from_us = 6, served_cycle_until_us = 7,
-       backlog_until_us = 8, parts = 9);
+       backlog_until_us = 8, parts = 9, cycles = 10);
 };
 
 struct HostWord {
