@@ -17,6 +17,7 @@ import json
 import logging
 import marshal
 import mmap
+import operator
 import os
 import platform
 import select
@@ -55,24 +56,26 @@ _LEASE_OFFSET, _RESULT_OUTPUT_BYTES = 8, 16
 _SHORTEST_RECORD_BYTES = 344  # an agent may leave out all that follows `text`
 _OLDEST_FRAME_US, _NEWEST_FRAME_US = 1800 * 10**6, 10**6  # a camera's own clock may be a little ahead
 _ORIGIN_RECORD = struct.Struct("=QQIi256s256s")
+_ORIGIN_BYTES = _ORIGIN_RECORD.size
 _RING_READY_DETAILS = struct.Struct("=QII")
 _BELL_RECORD = struct.pack("=I", _BELL)
-# Python has no memory fences. This processor keeps the order of all but a load after a store, which _fence() sees to.
+# Python has no memory fences. This processor keeps the order of all but a load after a store, and a lock sees to that.
 _TAKES_RINGS = platform.machine() == "x86_64"
 _QUEUE_LENGTH, _MOST_MEMBERS, _MOST_FRAMES = 512, 1 << 16, 64
 _QUEUE_BYTES, _AWAITED, _QUEUE_HEAD_BYTES = 1152, 16, 128  # an hm_queue; the second counts in its words
 _RING_AT, _ORDER_AT, _SLOTS_AT, _SLOT_BYTES = 4096, 4160, 4352, 768  # in an hm_post
-_SENT, _TAKEN = 0, 32  # among a ring's words
+_SENT, _TAKEN = _RING_AT // 4, _RING_AT // 4 + 32  # among its words
 _SLOT_RECORD_AT = 64
 _WORD = 0xFFFFFFFF
 _LOOK_EVERY_US, _LEAST_LINGER_US, _MOST_LINGER_US, _TURNS_TO_LINGER_AGAIN = 200, 50, 500, 4  # as in hollowmere.h
 _Pin = Callable[[memoryview], ContextManager[object]]
 _pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
 _log = logging.getLogger("hollowmere")
+_now_ns, _new_lock, _new_tuple = time.monotonic_ns, threading.Lock, tuple.__new__  # each turn would look them up
 
 
 def now_us() -> int:
-    return time.monotonic_ns() // 1000
+    return _now_ns() // 1000
 
 
 class _Record(NamedTuple):
@@ -122,10 +125,6 @@ class _Page(NamedTuple):
     pace_kbps: int
 
 
-def _fence() -> None:
-    threading.Lock().acquire()
-
-
 class _Board:
     """This end of an hm_board. Each step may be repeated, so an error from a signal's handler does no harm."""
 
@@ -141,7 +140,7 @@ class _Board:
         written = queue[0]
         self.their_members[written % _QUEUE_LENGTH] = member
         queue[0] = written = (written + 1) & _WORD
-        _fence()
+        _new_lock().acquire()
         awaited = queue[_AWAITED]
         if awaited != written and awaited != self.rung_for:
             connection.send(_BELL_RECORD, socket.MSG_NOSIGNAL)
@@ -149,7 +148,7 @@ class _Board:
 
     def ask_for_bell(self) -> None:
         self.ours[_AWAITED] = self.ours[0]
-        _fence()
+        _new_lock().acquire()
 
     def add_news(self, due: collections.deque[int], members: int) -> None:
         written = self.ours[0]
@@ -172,7 +171,7 @@ class _Connection:
         self.poller = select.poll()
         self.poller.register(self.socket, select.POLLIN)
         self.node = _text(_ATTACH_RECORD.unpack(attach)[4])
-        self.memory: list[memoryview] = []
+        self.memory: list[memoryview] = []  # its inputs and its outputs
         self.is_half_attached = False  # the welcome may have left the socket, and `ready` may not have been sent
         self.pin, self.pinned, self.pid = pin, contextlib.ExitStack(), os.getpid()
         self.owed: dict[int, int] = {}  # by number, with the outcome if it is left open
@@ -195,7 +194,7 @@ class _Connection:
             raise
 
     def has_record(self) -> bool:
-        return self.board is not None and self.ring[_SENT] != self.taken & _WORD
+        return self.board is not None and self.words[_SENT] != self.taken & _WORD
 
     def wait(self, most_ms: float) -> bool:
         """Whether receive() has something. Its group has looked at the socket of one that shares a board."""
@@ -233,10 +232,11 @@ class _Connection:
         if self.board:
             outputs = self.memory[1]
             slot = _SLOTS_AT + outputs[_ORDER_AT + self.taken % _MOST_FRAMES] * _SLOT_BYTES
-            record: _Record = tuple.__new__(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
-            self.owed[record.number] = _GAVE_UP
-            self.taken = record.number
-            self.ring[_TAKEN] = record.number & _WORD
+            record: _Record = _new_tuple(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
+            number = record.number
+            self.owed[number] = _GAVE_UP
+            self.taken = number
+            self.words[_TAKEN] = number & _WORD
             self.is_in_batch = record.frames_after > 0
             if not self.shares_board:
                 self._take_bell(self.board)
@@ -260,6 +260,7 @@ class _Connection:
             if len(files) < 2:
                 raise ConnectionError("too many open files")
             self.memory = [_map(files[0], mmap.PROT_READ), _map(files[1], mmap.PROT_READ | mmap.PROT_WRITE)]
+            self.words, self.longs = self.memory[1].cast("I"), self.memory[1].cast("q")
             fcntl.fcntl(files[1], _ADD_SEALS, _SEAL_FUTURE_WRITE)
             try:
                 self.pinned.enter_context(self.pin(self.memory[0]))
@@ -276,8 +277,6 @@ class _Connection:
                 os.close(file)
 
     def _take_ring(self, welcome: _Record) -> bytes:
-        self.ring = self.memory[1][_RING_AT:_SLOTS_AT].cast("I")
-        self.words, self.numbers = self.memory[1].cast("I"), self.memory[1].cast("Q")
         board = _Board(self.memory[1], welcome)
         if self.group:
             if not self.group._at_board:
@@ -297,14 +296,14 @@ class _Connection:
         return ConnectionError(next((_text(one.text) for one in waiting if one.kind == _REFUSED), "the agent has gone"))
 
     def answer_the_rest(self) -> None:
-        for record in map(_record_in, self.unnoted):
-            if record.kind in (_TURN, _RESULT):
+        while self.unnoted:
+            if (record := _record_in(self.unnoted[0])).kind in (_TURN, _RESULT):
                 self.owed.setdefault(record.number, _GAVE_UP)
-        self.unnoted.clear()
-        for number, outcome in list(self.owed.items()):
+            del self.unnoted[0]
+        for number in [*self.owed]:
             if number > self.taken:
                 self.taken = number
-            self.answer(number, outcome)
+            self.answer(number, self.owed[number])
 
     def close(self) -> None:
         if self.group:
@@ -319,9 +318,6 @@ class _Connection:
     def input_at(self, offset: int, length: int) -> memoryview:
         return self.memory[0][offset:offset + length]
 
-    def copy_at(self, offset: int, length: int) -> bytes:
-        return self.memory[0][offset:offset + length].tobytes() if length else b""
-
     def answer(self, number: int, outcome: int, length: int = 0, kept: int | None = None,
                taken_us: int | None = None) -> None:
         # A bad length raises before anything is sent, and so leaves the turn open.
@@ -332,10 +328,10 @@ class _Connection:
             if self.board:
                 outputs = self.memory[1]
                 slot = _SLOTS_AT + outputs[_ORDER_AT + (number - 1) % _MOST_FRAMES] * _SLOT_BYTES
-                if self.numbers[slot // 8 + 1] != number:
+                if self.longs[slot // 8 + 1] != number:
                     outputs[slot + 16:slot + 48] = details
                     self.words[slot // 4 + 1] = outcome
-                    self.numbers[slot // 8 + 1] = number
+                    self.longs[slot // 8 + 1] = number
                 self.board.tell_agent(self.member, self.socket)
                 del self.owed[number]
                 return
@@ -392,9 +388,8 @@ def _socket_name(node: str) -> str:
     return os.fsdecode(b".more/".join(parts) + b".sock")
 
 
-def _copy(data: memoryview, room: memoryview) -> None:
-    if data.nbytes > 0:
-        room[:data.nbytes] = data.cast("B") if data.c_contiguous else data.tobytes()
+def _flat(data: memoryview) -> memoryview | bytes:
+    return data.cast("B") if data.c_contiguous and data.nbytes > 0 else data.tobytes()
 
 
 @functools.lru_cache(maxsize=256)
@@ -423,46 +418,65 @@ def _sane(taken_us: int) -> int:
     return int(taken_us)
 
 
-class _Instance:
-    chain: str
-    instance: int  # the release in plant time: it ascends, and is the same on every node
-    release_us: int  # the same instant on this machine
-    period_us: int
-    taken_us: int | None  # when the oldest picture behind it was taken, if a source has said so
-    tag: bytes | None  # in a triggered chain, the part's; None in a word about the path
+def _field(name: str) -> Any:
+    """Most programs read few of a record's fields, and each that is taken out ahead would cost every turn."""
+    return property(operator.attrgetter(f"_record.{name}"))
 
-    def __init__(self, connection: _Connection, record: _Record):
-        self.chain, self.instance = record.text.partition(b"\0")[0].decode(), record.instance
-        self.release_us, self.period_us = record.release_us, record.period_us
-        self.taken_us = record.taken_us or None
-        self.tag = None if record.subject == _OF_PATH else record.tag[:record.tag_length]
-        self._origins = connection.copy_at(record.origins_offset, record.origin_count * _ORIGIN_RECORD.size)
-        self._connection, self._record = connection, record
+
+class _Instance:
+    instance: int = _field("instance")  # the release in plant time: it ascends, and is the same on every node
+    release_us: int = _field("release_us")  # the same instant on this machine
+    period_us: int = _field("period_us")
+    taken_us: int | None = None  # when the oldest picture behind it was taken, if a source has said so
+    _origins = b""
+    _connection: _Connection
+    _record: _Record
+
+    @property
+    def chain(self) -> str:
+        return self._record.text.partition(b"\0")[0].decode()
+
+    @property
+    def tag(self) -> bytes | None:
+        """In a triggered chain, the part's; None in a word about the path."""
+        return None if self._record.subject == _OF_PATH else self._record.tag[:self._record.tag_length]
 
 
 class Turn(_Instance):
     """One frame for a source or a stage. Its views are good until it ends; numpy.frombuffer() copies nothing."""
-    stage: int  # 0 is the source and 1 the first stage
-    finish_by_us: int
-    input: memoryview  # read-only; of several inputs, the first that came
-    output: memoryview  # as long as the spec allows
-    pace_kbps: int  # for a hosted camera: the rate on the wire at which it must send this frame; otherwise 0
-    state: bytes  # for a stage with `state_bytes`: what the last turn that counts has kept
-    missed: int  # frames since that turn which the state knows nothing of
-    state_reset: bool  # the state begins anew with this turn, and is empty
+    stage: int = _field("stage")  # 0 is the source and 1 the first stage
+    finish_by_us: int = _field("finish_by_us")
+    pace_kbps: int = _field("pace_kbps")  # for a hosted camera: the rate on the wire at which it must send this frame
+    state = b""  # for a stage with `state_bytes`: what the last turn that counts has kept
+    missed: int = _field("missed")  # frames since that turn which the state knows nothing of
+    state_reset = False  # the state begins anew with this turn, and is empty
+    _params = b"{}"
+    _kept: int | None = None  # the length of the next state
 
     def __init__(self, connection: _Connection, record: _Record):
-        _Instance.__init__(self, connection, record)
-        inputs, outputs = connection.memory
-        self.stage, self.finish_by_us = record.stage, record.finish_by_us
-        self.input = inputs[record.input_offset:record.input_offset + record.input_length]
-        self.output = outputs[record.output_offset:record.output_offset + record.output_capacity]
-        self.pace_kbps, self.missed = record.pace_kbps, record.missed
-        self.state = connection.copy_at(record.state_offset, record.state_length) if record.state_length else b""
-        self.state_reset = record.keep_capacity > 0 and record.state_since == record.instance
-        self._params = connection.copy_at(record.params_offset, record.params_length) if record.params_length else b"{}"
-        self._number = record.number
-        self._kept: int | None = None  # the length of the next state
+        self._connection, self._record = connection, record
+        if count := record.origin_count:
+            at = record.origins_offset
+            self._origins = connection.memory[0][at:at + count * _ORIGIN_BYTES].tobytes()
+        if record.taken_us:
+            self.taken_us = record.taken_us
+        if record.params_length:
+            self._params = connection.input_at(record.params_offset, record.params_length).tobytes()
+        if record.keep_capacity:
+            self.state = connection.input_at(record.state_offset, record.state_length).tobytes()
+            self.state_reset = record.state_since == record.instance
+
+    @property
+    def input(self) -> memoryview:
+        """Read-only. Of several inputs, it is the first that came."""
+        at = self._record.input_offset
+        return self._connection.memory[0][at:at + self._record.input_length]
+
+    @property
+    def output(self) -> memoryview:
+        """As long as the spec allows."""
+        at = self._record.output_offset
+        return self._connection.memory[1][at:at + self._record.output_capacity]
 
     @functools.cached_property
     def inputs(self) -> dict[str, memoryview]:
@@ -486,32 +500,36 @@ class Turn(_Instance):
 
         If it does not fit, the turn ends, the sink hears `too_large`, and ValueError is raised."""
         view, record = memoryview(data), self._record
-        if self._number not in self._connection.owed:
+        if record.number not in self._connection.owed:
             raise ValueError("the turn has ended: call keep() before send(), done() or skip()")
         self._kept = view.nbytes
         if view.nbytes > record.keep_capacity:
             self.done(0)
             raise ValueError(f"a state of {view.nbytes} bytes does not fit: state_bytes is {record.keep_capacity}")
-        _copy(view, self._connection.memory[1][record.keep_offset:])
+        self._connection.memory[1][record.keep_offset:record.keep_offset + view.nbytes] = _flat(view)
 
     def done(self, length: int, taken_us: int | None = None) -> None:
         """Ends the turn with the first `length` bytes of `output`. A source may say when its frame was taken."""
-        self._connection.answer(self._number, _MADE, length, self._kept, None if taken_us is None else _sane(taken_us))
+        taken_us = None if taken_us is None else _sane(taken_us)
+        self._connection.answer(self._record.number, _MADE, length, self._kept, taken_us)
 
     def send(self, data: Any, taken_us: int | None = None) -> None:
         """Ends the turn with a copy of any buffer, such as an array. If it does not fit, the sink hears `too_large`."""
-        view = memoryview(data)
-        if view.nbytes <= len(self.output) and self._number in self._connection.owed:
-            _copy(view, self.output)
-        self.done(view.nbytes, taken_us)
+        connection, record = self._connection, self._record
+        if data.__class__ is not bytes:
+            data = _flat(memoryview(data))
+        length, at = len(data), record.output_offset
+        if length <= record.output_capacity and record.number in connection.owed:
+            connection.memory[1][at:at + length] = data
+        connection.answer(record.number, _MADE, length, self._kept, None if taken_us is None else _sane(taken_us))
 
     def fail(self) -> None:
         """Ends the turn with no output. The sink hears `failed`."""
-        self._connection.answer(self._number, _GAVE_UP)
+        self._connection.answer(self._record.number, _GAVE_UP)
 
     def skip(self) -> None:
         """There is nothing to send this period. No later stage is called, and the sink hears `nothing`: no miss."""
-        self._connection.answer(self._number, _HAD_NOTHING, kept=self._kept)
+        self._connection.answer(self._record.number, _HAD_NOTHING, kept=self._kept)
 
 
 def send_batch(batch: Collection[Turn], rows: Collection[Any]) -> None:
@@ -524,29 +542,39 @@ def send_batch(batch: Collection[Turn], rows: Collection[Any]) -> None:
 
 class Result(_Instance):
     """What a sink hears of one period, or of one part. `payload` is good until the next result is asked for."""
-    deadline_us: int
-    payload: memoryview  # read-only; empty if there is a cause
-    cause: str | None  # why there is no payload
-    hop: str | None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
-    stage: int | None  # the one at fault: 0 is the source and 1 the first stage
+    deadline_us: int = _field("finish_by_us")
+    cause: str | None = None  # why there is no payload
+    hop: str | None = None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     skipped: int  # words left out just before this one: the sink was too slow for them, or a part's tag was lost
-    may_have_skipped: bool  # beyond those, parts before this word may have had none, and nobody knows how many
-    state_reset: bool  # a stage's state has begun anew since the last payload that any program of this sink got
+    may_have_skipped = False  # beyond those, parts before this word may have had none, and nobody knows how many
+    state_reset = False  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
-        _Instance.__init__(self, connection, record)
-        self.deadline_us, self.skipped, self.cause = record.finish_by_us, record.skipped, _cause(record.cause)
-        self.hop = None
+        self._connection, self._record, self.skipped = connection, record, record.skipped
+        if count := record.origin_count:
+            at = record.origins_offset
+            self._origins = connection.memory[0][at:at + count * _ORIGIN_BYTES].tobytes()
+        if record.cause:
+            self.cause = _cause(record.cause)
         if record.hop_length:
             self.hop = str(connection.input_at(record.hop_offset, record.hop_length), "utf-8")
-        if self.cause in (None, "nothing") and now_us() > self.deadline_us:
+        if _now_ns() // 1000 > record.finish_by_us and self.cause in (None, "nothing"):
             self.cause, self.hop, connection.owed[record.number] = "late", connection.node, _TOOK_LATE
             if record.output_capacity:  # the agent may have to count this cycle before it gets the answer
                 connection.memory[1][record.output_offset] = 1
-        self.payload = connection.input_at(record.input_offset, 0 if self.cause else record.input_length)
-        self.stage = record.stage if record.stage >= 0 else None
-        self.taken_us = None if self.cause and record.subject != _OF_PART else self.taken_us
-        self.state_reset = self.may_have_skipped = False
+        if record.taken_us and (not self.cause or record.subject == _OF_PART):
+            self.taken_us = record.taken_us
+
+    @property
+    def payload(self) -> memoryview:
+        """Read-only, and empty if there is a cause."""
+        at = self._record.input_offset
+        return self._connection.memory[0][at:at if self.cause else at + self._record.input_length]
+
+    @property
+    def stage(self) -> int | None:
+        """The one at fault: 0 is the source and 1 the first stage."""
+        return self._record.stage if self._record.stage >= 0 else None
 
     @property
     def made_by(self) -> list[tuple[str, str]]:
@@ -566,10 +594,9 @@ class Result(_Instance):
         """Whether no other host of the device can have given out a later result by now.
 
         A sink gets no result of which that is untrue, so ask only if much time can pass before you act on it."""
-        if self._record.output_capacity < _RESULT_OUTPUT_BYTES:
-            return True
-        at = self._record.output_offset
-        return now_us() <= self._connection.memory[1][at + _LEASE_OFFSET:at + _RESULT_OUTPUT_BYTES].cast("q")[0]
+        record = self._record
+        return (record.output_capacity < _RESULT_OUTPUT_BYTES or
+                _now_ns() // 1000 <= self._connection.longs[(record.output_offset + _LEASE_OFFSET) // 8])
 
 
 def _skip_overdue(connection: _Connection, result: Result, end: float) -> Result:
@@ -595,20 +622,20 @@ class _Habit:
         self.soon_us = 0  # a turn before then is close behind the last; 0 unless a stage has had that
         self.began_us = self.left_us = self.sleeps_left = 0
 
-    def begin_wait(self) -> None:
-        at_us = now_us()
-        self.soon_us = at_us + min(max(at_us - self.began_us, _LEAST_LINGER_US) + self.left_us, _MOST_LINGER_US)
+    def begin_wait(self, at_us: int) -> None:
+        took_us = at_us - self.began_us
+        wait_us = (took_us if took_us > _LEAST_LINGER_US else _LEAST_LINGER_US) + self.left_us
+        self.soon_us = at_us + (wait_us if wait_us < _MOST_LINGER_US else _MOST_LINGER_US)
 
     def lingers(self) -> bool:
         return not self.sleeps_left and now_us() < self.soon_us
 
-    def learn(self) -> None:
-        self.began_us = now_us()
-        if self.soon_us:
-            self.left_us = max(0, self.soon_us - self.began_us)
-            is_close = self.left_us > 0
-            self.sleeps_left = max(0, self.sleeps_left - 1) if is_close else self.sleeps_left or _TURNS_TO_LINGER_AGAIN
-            self.soon_us = 0
+    def learn(self, at_us: int) -> None:
+        if self.soon_us > at_us:
+            self.left_us, self.sleeps_left = self.soon_us - at_us, self.sleeps_left and self.sleeps_left - 1
+        elif self.soon_us:
+            self.left_us, self.sleeps_left = 0, self.sleeps_left or _TURNS_TO_LINGER_AGAIN
+        self.began_us, self.soon_us = at_us, 0
 
 
 _Item = TypeVar("_Item", Turn, Result)
@@ -663,10 +690,10 @@ class Program(Generic[_Item]):
         if self._group:
             raise ValueError("it is in a group, so ask that")
         end = time.monotonic() + (1e6 if timeout is None else timeout)
-        self._come_back()
+        self._come_back(now_us())
         if self._has_had_turn:
             self._has_had_turn = False
-            self._habit.begin_wait()
+            self._habit.begin_wait(now_us())
         while True:
             try:
                 if not self._connection and time.monotonic() >= self._retry_at:
@@ -678,7 +705,7 @@ class Program(Generic[_Item]):
                     if items is None:
                         continue
                     if items:
-                        self._habit.learn()
+                        self._habit.learn(now_us())
                         self._has_had_turn = self._is_stage
                         return items
             except OSError as error:
@@ -688,7 +715,7 @@ class Program(Generic[_Item]):
             elif time.monotonic() >= end:
                 return []
 
-    def _come_back(self) -> None:
+    def _come_back(self, at_us: int) -> None:
         """Fails what is still open, and notes whether a sink has taken longer than a period again.
 
         After a single pause it catches up by itself."""
@@ -701,37 +728,45 @@ class Program(Generic[_Item]):
         if back_by_us is None:
             return
         self._results_since_slow += 1
-        if now_us() > back_by_us:
+        if at_us > back_by_us:
             self._is_too_slow, self._results_since_slow = self._results_since_slow <= _SLOW_AGAIN_WITHIN, 0
 
     def _receive(self, connection: _Connection, whole_batch: bool, end: float) -> list[_Item] | None:
         """Empty after the welcome, and None after a result that another host may have overtaken."""
-        items = []
         is_welcome = not connection.memory
-        while record := connection.receive():
-            items.append(self._item(connection, record))
-            if not (whole_batch and record.frames_after and connection.wait(_REST_OF_BATCH_MS)):
-                break
-        if is_welcome and self._watches_path:
-            connection.socket.send(struct.pack("=I", _WATCH), socket.MSG_NOSIGNAL)
+        record = connection.receive()
         self.problem = None
-        if not items or not isinstance(items[0], Result):
-            return items
-        result = items[0] = _skip_overdue(connection, items[0], end) if self._is_too_slow else items[0]
+        if record is None:
+            if is_welcome and self._watches_path:
+                connection.socket.send(struct.pack("=I", _WATCH), socket.MSG_NOSIGNAL)
+            return []
+        item = self._item(connection, record)
+        if isinstance(item, Result):
+            return self._hand_out(connection, item, end)
+        items = [item]
+        while whole_batch and record.frames_after and connection.wait(_REST_OF_BATCH_MS) and (
+                record := connection.receive()):
+            items.append(self._item(connection, record))
+        return items
+
+    def _hand_out(self, connection: _Connection, result: Result, end: float) -> list[Any] | None:
+        if self._is_too_slow:
+            result = _skip_overdue(connection, result, end)
         if not result.may_act():
             for number in list(connection.owed):
                 connection.answer(number, _TOOK_LATE)
             return None
+        record = result._record
         # No part is left out for being late, since its tag still matters.
         self._is_too_slow = False
-        self._back_by_us = now_us() + result.period_us if result._record.subject == _OF_PERIOD else None
+        self._back_by_us = _now_ns() // 1000 + record.period_us if record.subject == _OF_PERIOD else None
         # A sink may not get the first result of a new state, so it is told with the first payload that it does get.
-        self._last_reset = result._record.state_since or self._last_reset
-        if not result.cause:
-            result.state_reset, self._told_reset = self._last_reset != self._told_reset, self._last_reset
-        if result._record.run:
-            self._count_skipped(result, result._record)
-        return items
+        self._last_reset = record.state_since or self._last_reset
+        if self._last_reset != self._told_reset and not result.cause:
+            result.state_reset, self._told_reset = True, self._last_reset
+        if record.run:
+            self._count_skipped(result, record)
+        return [result]
 
     def _count_skipped(self, result: Result, record: _Record) -> None:
         """This also counts the words that were lost with an agent or a lease."""
@@ -828,7 +863,7 @@ class Source(Program[Turn]):
                 page = self._ask(connection, page, record(_HAD_NOTHING), end)
                 if view.nbytes > page.room_bytes:
                     return page.uptake or _TOO_MANY
-            _copy(view, connection.memory[1][page.room_offset:])
+            connection.memory[1][page.room_offset:page.room_offset + view.nbytes] = _flat(view)
             return self._ask(connection, page, record(outcome), end).uptake
         except OSError as error:
             self._give_up(error)
@@ -902,14 +937,14 @@ class Group:
         return self._take(timeout, True)
 
     def _take(self, timeout: float | None, whole_batch: bool) -> tuple[Program[Any], list[Any]] | None:
+        due, at_us, has_waited = self._due, _now_ns() // 1000, False
         if self._served:
-            self._served._come_back()
+            self._served._come_back(at_us)
             self._served = None
-        due, at_us, has_waited = self._due, now_us(), False
         if self._has_had_turn:
             self._has_had_turn = False
-            self._habit.begin_wait()
-        end_us = at_us + (10**15 if timeout is None else int(timeout * 1e6))
+            self._habit.begin_wait(at_us)
+        end_us = 1 << 62 if timeout is None else at_us + int(timeout * 1e6)
         while True:
             if at_us >= self._attach_at_us:
                 self._attach_members(at_us)
@@ -928,16 +963,18 @@ class Group:
                 program = self._members[due[0]]
                 connection = program._connection
                 try:
-                    if connection and connection.wait(0):
+                    if connection and (connection.has_record() if connection.shares_board else connection.wait(0)):
                         self._served = program
-                        program._come_back()
+                        if connection.owed or not connection.shares_board or connection.is_half_attached:
+                            program._come_back(at_us)
                         items = program._receive(connection, whole_batch, 0) if program._connection else None
                         if not connection.has_record():
                             due.popleft()
                         if items:
                             self._served = program if items[0].__class__ is Result else None
-                            self._habit.learn()
-                            self._has_had_turn = program._is_stage
+                            if program._is_stage or self._habit.soon_us:
+                                self._habit.learn(at_us)
+                                self._has_had_turn = program._is_stage
                             return program, items
                     else:
                         due.popleft()
