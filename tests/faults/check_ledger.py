@@ -29,13 +29,18 @@ def _proof_faults(proof, status):
 def _pacer_faults(plant, cabling, status):
     """A pacer must rest between two runs. A fallback's runs replace only those that lead to a node which it covers.
 
-    Two specs never release the same instance, so each is judged by itself."""
+    Two specs never release the same instance, so each is judged by itself. Nor do the old and the new grants of a move,
+    so a fallback that drains is judged with the grant that it protects."""
     by_id = defaultdict(list)
     for fallback in fallbacks(status):
         by_id[fallback["id"]].append(fallback)
     for instances in [[], *by_id.values()]:
         busy, dead = defaultdict(set), instances[0]["covers"]["nodes"] if instances else []
-        for grant in present(status) + instances:
+        flowing = present(status)
+        if instances and instances[0].get("phase") == "draining":
+            flowing = [grant for grant in status["grants"]
+                       if grant.get("phase") == "draining" and instances[0].get("grant") in (None, grant["id"])]
+        for grant in flowing + instances:
             spec = spec_of(status, grant)
             period = spec.get("period_us", plant["cycle_us"]) // plant["slot_us"]
             for hop, _, message in specs.hops(grant):
