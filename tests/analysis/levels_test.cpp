@@ -149,6 +149,33 @@ TEST_F(PortLevels, TwoClassesThatShareTheirCableFitTheMemoryOfOne) {
   EXPECT_FALSE(booked.book(segment(5, 2, 10, kMaxQueueUs, QueueClass::small)));
 }
 
+// Three of the ring's servers send to many further ones on the first switch.
+TEST_F(PortLevels, ASwitchHoldsLessThanTheSumOfItsPortsAndNoReleaseRaisesThat) {
+  constexpr std::uint32_t kSinks = 12;
+  Layout layout = plant->layout();
+  layout.nodes[0].buffer_bytes = 20'000;
+  for (std::uint32_t sink = 0; sink < kSinks; ++sink) {
+    layout.links.push_back({fmt::format("to{}", sink), 0, 2 * kSwitches + sink, 1'000, 1, kLinkRate});
+    layout.nodes.push_back({.id = fmt::format("sink{}", sink), .kind = NodeKind::edge, .lanes = 1});
+  }
+  for (const std::uint32_t sender : {1, 2}) layout.links[kSwitches + sender].b = 0;
+  plant = std::make_shared<const Plant>(layout);
+  std::mt19937 dice(1);
+  Occupancy booked(plant);
+  std::int64_t together = 0;
+  for (std::uint32_t more = 0; more < 6 * kSinks; ++more) {
+    Grant grant = *segment(dice() % 3, 0, static_cast<std::int32_t>(100 + dice() % 500));
+    grant.hops.back().resource = link_resource(2 * kSwitches + more % kSinks, false);
+    booked.book(std::make_shared<const Grant>(grant));
+    const std::int64_t before =
+        std::exchange(together, booked.levels().queues().fill(grant.hops.back().resource).switch_memory_bytes);
+    ASSERT_GE(together, before);
+  }
+  std::int64_t apart = 0;
+  for (const Plant::Port& port : plant->ports(0)) apart += booked.levels().queues().fill(port.out).memory_bytes;
+  EXPECT_LT(together, apart * 2 / 3);
+}
+
 TEST_F(PortLevels, BurstsThatStayTogetherDoNotGrowFromPortToPort) {
   std::vector<GrantPtr> grants;
   for (std::uint32_t from = 0; from < 4; ++from) grants.push_back(segment(from, 5 - from, 2'500));

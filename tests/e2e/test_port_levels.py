@@ -2,6 +2,7 @@
 
 Each segment gets the least allowance that the rule permits, so a packet that passes it shows the rule to be wrong.
 """
+import copy
 import random
 import sys
 from pathlib import Path
@@ -84,6 +85,16 @@ def along_a_line(seed):
     return plant, chains
 
 
+def crossbar(seed):
+    """On one switch, each of a few senders sends to each of many more ends, whose ports share its memory."""
+    dice = random.Random(seed)
+    senders, sinks = dice.randint(2, 5), dice.randint(8, 14)
+    plant = ring(3, [0] * (senders + sinks), **dice.choice([{}, {"jitter": "port"}, {"delay_us": 200}]))
+    return plant, [stream(f"c{source}-{sink}", source, senders + sink, [], 30_000, dice.randint(300, 12_000 // sinks),
+                          dice.choice(["large", "large", "small"]))
+                   for source in range(senders) for sink in range(sinks)]
+
+
 class Levels(harness.TestCase):
     def tighten(self, plant, chains):
         ports = Ports(plant)
@@ -131,6 +142,23 @@ class Levels(harness.TestCase):
         self.assertEqual(dropped[1], 0)
         self.assertGreater(dropped[2 / 3], 0)
 
+    def test_nor_in_the_least_shared_memory_which_is_far_less_than_the_sum_of_the_ports(self):
+        dropped, savings = {1: 0, 1 / 5: 0}, []
+        for plant, chains in map(crossbar, range(6)):
+            self.tighten(plant, chains)
+            ports = Ports(plant)
+            for status in chains:
+                ports.enter(status)
+            together, apart = ports.least_shared_memory("s0")
+            savings.append(1 - together / apart)
+            for share in dropped:
+                plant["nodes"][0]["buffer_bytes"] = int(share * together)
+                self.assertEqual(bool(list(faults_of(plant, {"chains": chains}))), share < 1)
+                dropped[share] += self.play(plant, chains)["dropped"]
+        self.assertGreater(max(savings), 0.4)
+        self.assertEqual(dropped[1], 0)
+        self.assertGreater(dropped[1 / 5], 0)
+
     def test_one_microsecond_less_is_a_fault_in_either_class(self):
         plant, chains = funnel("small")
         self.tighten(plant, chains)
@@ -174,6 +202,32 @@ class Levels(harness.TestCase):
         segment_of(chains[0])["queue_us"] = [1_000, 100, 3_900]
         self.assertRegex(" ".join(faults_of(plant, {"chains": chains})), "r0 from s0 can hold a frame")
         self.assertGreater(self.play(plant, chains)["longest_stay"], 1)
+
+    def test_a_fixed_delay_brings_no_frames_together(self):
+        plant, chains = circling(1)
+        self.tighten(plant, chains)
+        for link in plant["links"]:
+            link["delay_us"] = 500
+        self.assertEqual(list(faults_of(plant, {"chains": chains})), [])
+        self.assertLessEqual(self.play(plant, chains)["longest_stay"], 1)
+
+    def test_n2805_a_fallback_shares_its_cameras_pacer_with_its_own_grant_and_not_with_the_next(self):
+        plant, (status, *_) = along_a_line(1)
+
+        def clashes(fallback_phase, fallback_slots):
+            def other(slots, **fields):
+                grant = copy.deepcopy(status["grants"][0]) | fields
+                grant["hops"][0]["runs"][0][1] += slots
+                return grant
+
+            moving = status | {
+                "grants": [other(0, id=3), other(5, id=1, phase="draining")],
+                "fallbacks": [other(fallback_slots, id=2, phase=fallback_phase, covers={"nodes": [], "links": []},
+                                    grant=1 if fallback_phase == "draining" else 3)]}
+            return any("pacer" in fault for fault in faults_of(plant, {"chains": [moving]}))
+
+        self.assertEqual([clashes(phase, slots) for phase in ("draining", "active") for slots in (0, 5)],
+                         [True, False, False, True])
 
     def test_a_class_that_nothing_marks_is_a_fault(self):
         plant, chains = funnel("small")

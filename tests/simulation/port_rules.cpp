@@ -53,6 +53,14 @@ bool is_listed(const Segment& segment) { return segment.hops.back().queue_us > 0
 
 double speed_of(const Plant& plant, ResourceIndex link) { return plant.links()[index_of_resource(link)].mbps / 8; }
 
+double jitter_of(const Plant& plant, ResourceIndex link) {
+  return static_cast<double>(longest_us(plant.jitter(plant.links()[index_of_resource(link)].jitter)));
+}
+
+double reservable_of(const Plant& plant, ResourceIndex link) {
+  return static_cast<double>(plant.capacity(link)) / plant.timing().slot_us;
+}
+
 double keep_alive_rate_of(const Grant& grant) {
   return (grant.tick_us == 0 || grant.tick_us >= 10'000 ? 400.0 : grant.tick_us >= 5'000 ? 800.0 : 1'200.0) / 10'000;
 }
@@ -89,7 +97,7 @@ void add_chain(const Plant& plant, const std::vector<Holding>& grants, Levels& l
                                      : 0;
       own.lag_us += is_listed(segment_at(hops, hop.index)) ? hop.hop->queue_us
                                                            : std::max(levels[{hop.resource, queue}] - own_lead_us, 0.0);
-      own.lag_us += static_cast<double>(longest_crossing_us(plant, hop.resource));
+      own.lag_us += jitter_of(plant, hop.resource);
     }
   }
   for (const auto& [key, stream] : streams) {
@@ -123,8 +131,7 @@ Feed feed_of(const Plant& plant, Input input, QueueClass queue, const std::vecto
   for (const Stream& one : streams) feed.even = {feed.even.bytes + one.even_bytes_in(0), feed.even.rate + one.rate};
   if (!input) return feed;
   const double speed = speed_of(plant, *input);
-  feed.cable = {
-      static_cast<double>(full_frame(plant)) + speed * static_cast<double>(longest_crossing_us(plant, *input)), speed};
+  feed.cable = {static_cast<double>(full_frame(plant)) + speed * jitter_of(plant, *input), speed};
   const Line output = outputs.try_emplace({*input, queue}, Line{0, 0}).first->second;
   if (output.rate <= feed.even.rate * (1 + kRounding)) feed.even.bytes = std::min(feed.even.bytes, output.bytes);
   return feed;
@@ -165,22 +172,29 @@ double backlog_of(const std::vector<Feed>& feeds, double service_rate) {
   return most;
 }
 
-// Of two classes together, whose streams share their cables.
-double backlog_of_both(const Plant& plant, ResourceIndex link, const Port& port, Outputs& outputs) {
-  Inputs streams;
-  std::map<Input, Feed> cables;
+// Adds what each cable brings to the port in either class, but not the streams themselves.
+void add_feeds(const Plant& plant, const Port& port, Outputs& outputs, std::map<Input, Feed>& cables) {
   for (const auto& [queue, inputs] : port.classes) {
     for (const auto& [input, own] : inputs) {
       const Feed feed = feed_of(plant, input, queue, own, outputs);
-      streams[input].insert(streams[input].end(), own.begin(), own.end());
-      Line& even = cables.try_emplace(input, Feed{&streams[input], {0, 0}, feed.cable}).first->second.even;
+      Line& even = cables.try_emplace(input, Feed{nullptr, {0, 0}, feed.cable}).first->second.even;
       even = {even.bytes + feed.even.bytes, even.rate + feed.even.rate};
     }
   }
+}
+
+// Of two classes together, whose streams share their cables.
+double backlog_of_both(const Plant& plant, ResourceIndex link, const Port& port, Outputs& outputs) {
+  Inputs streams;
+  for (const auto& [queue, inputs] : port.classes) {
+    for (const auto& [input, own] : inputs) streams[input].insert(streams[input].end(), own.begin(), own.end());
+  }
+  std::map<Input, Feed> cables;
+  add_feeds(plant, port, outputs, cables);
   std::vector<Feed> feeds;
   feeds.reserve(cables.size());
-  for (const auto& [input, feed] : cables) feeds.push_back(feed);
-  return backlog_of(feeds, static_cast<double>(plant.capacity(link)) / plant.timing().slot_us);
+  for (const auto& [input, feed] : cables) feeds.push_back({&streams[input], feed.even, feed.cable});
+  return backlog_of(feeds, reservable_of(plant, link));
 }
 
 // Raises the port's levels and outputs to what its streams can cause, and gives the most bytes that wait in it. A small
@@ -188,7 +202,7 @@ double backlog_of_both(const Plant& plant, ResourceIndex link, const Port& port,
 double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Levels& levels, Outputs& outputs) {
   const auto frame = static_cast<double>(full_frame(plant));
   double most = 0;
-  double service_rate = static_cast<double>(plant.capacity(link)) / plant.timing().slot_us;
+  double service_rate = reservable_of(plant, link);
   auto before = static_cast<double>(other_bytes(plant, link));
   for (const QueueClass queue : {QueueClass::small, QueueClass::large}) {
     const auto found = port.classes.find(queue);
@@ -202,14 +216,33 @@ double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Le
     const double first = queue == QueueClass::small ? std::max(before, frame) : before;
     const double ahead = backlog_of(feeds, service_rate) + first;
     levels[{link, queue}] = std::max(levels[{link, queue}], ahead / service_rate);
-    outputs[{link, queue}] = {
-        all.at((first + frame) / service_rate + static_cast<double>(longest_crossing_us(plant, link))), all.rate};
+    outputs[{link, queue}] = {all.at((first + frame) / service_rate + jitter_of(plant, link)), all.rate};
     most = std::max(most, ahead);
     before += all.bytes;
     service_rate -= all.rate;
   }
   if (port.classes.size() == 1) return most;
   return std::min(most, backlog_of_both(plant, link, port, outputs) + static_cast<double>(other_bytes(plant, link)));
+}
+
+// What waits in a switch came in the last so many microseconds, or waited then and has not been sent. `ahead` has the
+// most that can wait in each of its ports.
+double backlog_of_switch(const Plant& plant, const std::map<ResourceIndex, double>& ahead, const Ports& ports,
+                         Outputs& outputs) {
+  std::map<Input, Feed> cables;
+  double least = 0;
+  for (const auto& [link, bytes] : ahead) {
+    least += bytes;
+    add_feeds(plant, ports.at(link), outputs, cables);
+  }
+  for (const auto& [emptied, all_bytes] : ahead) {
+    const double us = all_bytes / reservable_of(plant, emptied);
+    double waits = 0;
+    for (const auto& [input, feed] : cables) waits += std::min(feed.even.at(us), feed.cable.at(us));
+    for (const auto& [link, bytes] : ahead) waits += std::max(bytes - reservable_of(plant, link) * us, 0.0);
+    least = std::min(least, waits);
+  }
+  return least;
 }
 
 // It rises for as long as any of them does.
@@ -250,11 +283,10 @@ void PortRules::require_room(const Plant& plant, Revision revision) const {
                    what, plant.part_id(part), used, limit);
     if (used > 0.8 * limit) world_.count(fmt::format("bookings close to the limit of a {}", what));
   };
-  std::map<NodeIndex, double> memory;
+  std::map<NodeIndex, std::map<ResourceIndex, double>> switches;
   for (const auto& [link, port] : ports) {
     const NodeIndex node = plant.from(link);
-    const double reservable = static_cast<double>(plant.capacity(link)) / plant.timing().slot_us;
-    require(port.rate, reservable, "port's rate", part_of(link));
+    require(port.rate, reservable_of(plant, link), "port's rate", part_of(link));
     if (!plant.is_hosted(node) && !plant.is_hosted(plant.to(link))) {
       const auto back = ports.find(opposite(link));
       require(port.rate + port.keep_alive_rate + (back != ports.end() ? back->second.keep_alive_rate : 0),
@@ -263,10 +295,12 @@ void PortRules::require_room(const Plant& plant, Revision revision) const {
     if (!plant.is_passive(node)) continue;
     const double bytes = ahead[link] + static_cast<double>(full_frame(plant));
     require(bytes, static_cast<double>(port_buffer_bytes(plant.nodes()[node])), "port's memory", part_of(link));
-    memory[node] += bytes;
+    switches[node][link] = ahead[link];
   }
-  for (const auto& [node, bytes] : memory)
-    require(bytes, static_cast<double>(plant.nodes()[node].buffer_bytes), "switch's memory", node_part(node));
+  for (const auto& [node, own] : switches) {
+    require(backlog_of_switch(plant, own, ports, outputs) + static_cast<double>(std::ssize(own) * full_frame(plant)),
+            static_cast<double>(plant.nodes()[node].buffer_bytes), "switch's memory", node_part(node));
+  }
   for (const auto& [id, grants] : grants_) {
     for (const Holding& holding : grants) {
       for (const Segment& segment : segments_of(holding.grant->hops)) {

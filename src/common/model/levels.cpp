@@ -91,14 +91,14 @@ void Levels::follow_levels(Load& load, bool is_booked) {
   for (Path& path : load.paths) {
     const Flow& flow = path.flow;
     Micros stay_us = 0;
-    Micros crossings_us = flow.first.lag_us;
+    Micros spread_us = flow.first.lag_us;
     for (std::size_t index = 0; index < flow.legs.size(); ++index) {
       const Flow::Leg& leg = flow.legs[index];
       if (const std::int32_t draw = path.draws[index]; draw >= 0)
         lags[draw] =
-            std::max(lags[draw], crossings_us + std::clamp<Micros>(stay_us - flow.own_wait_us, 0, flow.allowance_us));
+            std::max(lags[draw], spread_us + std::clamp<Micros>(stay_us - flow.own_wait_us, 0, flow.allowance_us));
       stay_us += leg.listed_us > 0 ? leg.listed_us : level(leg.port, flow.first.queue_class);
-      crossings_us += leg.crossing_us;
+      spread_us += leg.jitter_us;
     }
     set_spare(path, flow.allowance_us == kNever ? kNever : flow.allowance_us - stay_us);
   }
@@ -176,6 +176,7 @@ std::vector<ResourceIndex> Levels::refresh_dirty() {
   }
   std::vector<ResourceIndex> ports = std::exchange(dirty_, {});
   sort_and_drop_repeats(ports);
+  for (const ResourceIndex port : ports) queues_.refresh_memory(plant_->from(port));
   // The ports of a switch share its memory, so one that has changed may have cleared the others.
   const auto is_overfull = [&](ResourceIndex port) {
     return depends_on_levels(queues_.limit_passed(port, queues_.fill(port)));

@@ -13,8 +13,11 @@ Micros longest_us(const Jitter& profile) {
 }
 
 Micros longest_crossing_us(const Plant& plant, ResourceIndex link) {
-  const Link& cable = plant.links()[index_of_resource(link)];
-  return cable.delay_us + longest_us(plant.jitter(cable.jitter));
+  return plant.links()[index_of_resource(link)].delay_us + longest_jitter_us(plant, link);
+}
+
+Micros longest_jitter_us(const Plant& plant, ResourceIndex link) {
+  return longest_us(plant.jitter(plant.links()[index_of_resource(link)].jitter));
 }
 
 const Jitter& stall_of(const Plant& plant, NodeIndex sender) {

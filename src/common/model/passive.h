@@ -20,6 +20,8 @@ inline std::int64_t least_buffer_bytes(const PacketFormat& packets) { return 3 *
 Micros longest_us(const Jitter& profile);
 // The longest time from a frame's last bit leaving one end of a paced link until it is queued at the other.
 Micros longest_crossing_us(const Plant& plant, ResourceIndex link);
+// The part of that which varies. Only it can bring two frames closer together.
+Micros longest_jitter_us(const Plant& plant, ResourceIndex link);
 
 // The time that the sender may lose while it paces one message.
 const Jitter& stall_of(const Plant& plant, NodeIndex sender);

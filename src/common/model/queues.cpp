@@ -23,6 +23,12 @@ constexpr std::int64_t kFramesInAStep = 4;
 // Whole frames make no difference to a longer queue, and up to here the steps' sums fit 32 bits.
 constexpr std::int64_t kMostCountedBytes = 1 << 25;
 
+// A switch's ports are bounded together for times that lie this part apart. They are fixed, so that no release can
+// raise that bound.
+constexpr Micros kPartsOfATime = 8;
+// Of a switch's memory. The rest is for a planner's estimate of one more segment, which it adds to what is booked.
+constexpr std::int64_t kRoomyPercent = 90;
+
 // The bytes that a rate gives in a time, rounded up. The ceiling is past any memory, and safe to add up.
 std::int64_t bytes_in(Micros us, std::int64_t rate, Micros slot_us) {
   constexpr std::int64_t kCeiling = std::int64_t{1} << 42;
@@ -83,7 +89,7 @@ std::vector<Flow> flows_of(const Plant& plant, std::span<const Grant* const> gra
       }
       for (const Hop& hop : segment.hops) {
         flow.legs.push_back({hop.resource, hop.runs.front().amount, segment.lists_its_queues() ? hop.queue_us : 0,
-                             static_cast<std::int32_t>(longest_crossing_us(plant, hop.resource))});
+                             static_cast<std::int32_t>(longest_jitter_us(plant, hop.resource))});
       }
     }
   }
@@ -100,7 +106,7 @@ std::vector<PortDraw> merged_draws(std::span<const Flow> flows) {
       draw.queue_us = leg.listed_us > 0 ? leg.listed_us : kMaxQueueUs;
       if (draw.rate > 0) each.push_back(draw);
       draw.input = leg.port;
-      draw.lag_us += leg.listed_us + leg.crossing_us;
+      draw.lag_us += leg.listed_us + leg.jitter_us;
     }
   }
   std::ranges::sort(each, {}, &PortDraw::key);
@@ -181,7 +187,7 @@ Queues::Input Queues::new_input(const PortDraw& draw) const {
   const double mbps = plant_->links()[index_of_resource(draw.input)].mbps;
   const auto rate = static_cast<std::int64_t>(std::ceil(mbps * static_cast<double>(slot_us) / 8));
   return {.line_rate = rate,
-          .line_burst_bytes = full_frame(*plant_) + bytes_in(longest_crossing_us(*plant_, draw.input), rate, slot_us),
+          .line_burst_bytes = full_frame(*plant_) + bytes_in(longest_jitter_us(*plant_, draw.input), rate, slot_us),
           .line_bytes_in_a_step = bytes_in(step_us(draw.port), rate, slot_us)};
 }
 
@@ -313,7 +319,7 @@ bool Queues::set_fed_whole(ResourceIndex port, ResourceIndex input, QueueClass q
     if (all.rate == fed.inputs[place].rate && all.rate <= rate) {
       const Micros slot_us = plant_->timing().slot_us;
       const Micros held_us = ceil_div((bytes_first + full_frame(*plant_)) * slot_us, rate);
-      bytes = all.burst_bytes + bytes_in(held_us + longest_crossing_us(*plant_, input), all.rate, slot_us);
+      bytes = all.burst_bytes + bytes_in(held_us + longest_jitter_us(*plant_, input), all.rate, slot_us);
     }
   }
   if (fed.inputs[place].joint_burst_bytes == bytes) return false;
@@ -336,7 +342,8 @@ void Queues::refresh(ResourceIndex index) {
   Fill& fill = fills_[index_of_resource(index)][side_of(index)];
   const Fill before = std::exchange(fill, fill_of(index, port.large.arrivals, port.small.arrivals));
   fill.memory_bytes = memory_of_both_classes(port, fill.memory_bytes, {.port = index}, {});
-  memory_bytes_[plant_->from(index)] += fill.memory_bytes - before.memory_bytes;
+  Memory& memory = memories_[plant_->from(index)];
+  memory = {.apart_bytes = memory.apart_bytes + fill.memory_bytes - before.memory_bytes};
   for (const QueueClass one : kQueueClasses) {
     fill.keep_alives += port[one].keep_alives;
     if (!port[one].allowances.empty()) fill.allowed_us[one] = port[one].allowances.begin()->first;
@@ -344,13 +351,64 @@ void Queues::refresh(ResourceIndex index) {
   if (fill.rate == 0) ports_.erase(index);
 }
 
+// A switch's ports cannot all be at their worst at once, since the same cables fill them. Whatever the time t, the
+// switch holds at most what its cables have brought in the last t, and what is left of each port's worst after sending
+// for t.
+std::int64_t Queues::memory_of_all_ports(NodeIndex node, std::int64_t apart_bytes) const {
+  struct Cable {
+    const Input* line = nullptr;
+    std::int64_t rate = 0;
+    std::int64_t burst_bytes = 0;
+  };
+  absl::flat_hash_map<ResourceIndex, Cable> cables(plant_->ports(node).size());
+  std::vector<std::pair<std::int64_t, std::int64_t>> drains;  // of each port: the bytes that can wait, and its rate
+  for (const Plant::Port& out : plant_->ports(node)) {
+    const auto port = ports_.find(out.out);
+    if (port == ports_.end()) continue;
+    drains.emplace_back(fills_around(out.out)[side_of(out.out)].memory_bytes - full_frame(*plant_),
+                        plant_->capacity(out.out));
+    for (const QueueClass one : kQueueClasses) {
+      const Queue& queue = port->second[one];
+      for (std::size_t place = 0; place < queue.links.size(); ++place) {
+        const Input& input = queue.inputs[place];
+        Cable& cable = cables[queue.links[place]];
+        cable = {&input, cable.rate + input.rate, cable.burst_bytes + input.burst()};
+      }
+    }
+  }
+  if (cables.contains(kOwnFrames)) return apart_bytes;  // room that an older release has freed names no cable
+  // These are in bytes times the microseconds of a slot, which spares the divisions.
+  const Wide slot_us = plant_->timing().slot_us;
+  Wide least = apart_bytes * slot_us;
+  Wide come = 0;
+  for (Micros us = 1; us <= kMaxQueueUs && come < least; us += 1 + us / kPartsOfATime) {
+    Wide left = apart_bytes * slot_us;
+    for (const auto& [bytes, rate] : drains) left -= std::min(bytes * slot_us, Wide{rate} * us);
+    come = 0;
+    for (const auto& [link, cable] : cables) {
+      come += std::min(cable.burst_bytes * slot_us + Wide{cable.rate} * us,
+                       cable.line->line_burst_bytes * slot_us + Wide{cable.line->line_rate} * us);
+    }
+    least = std::min(least, left + come);
+  }
+  return static_cast<std::int64_t>((least + slot_us - 1) / slot_us);
+}
+
+// That takes a look at every input, so a switch does without it while it has room even for the sum.
+void Queues::refresh_memory(NodeIndex node) {
+  Memory& memory = memories_[node];
+  const std::int64_t roomy_bytes = plant_->nodes()[node].buffer_bytes * kRoomyPercent / 100;
+  if (!memory.together_bytes && memory.apart_bytes > roomy_bytes)
+    memory.together_bytes = std::max(memory_of_all_ports(node, memory.apart_bytes), roomy_bytes);
+}
+
 Micros Queues::stay_us(ResourceIndex port, QueueClass queue) const {
   return fills_around(port)[side_of(port)].stay_us[queue];
 }
 
 std::int64_t Queues::memory_of(NodeIndex node) const {
-  const auto found = memory_bytes_.find(node);
-  return found == memory_bytes_.end() ? 0 : found->second;
+  const auto found = memories_.find(node);
+  return found == memories_.end() ? 0 : found->second.together_bytes.value_or(found->second.apart_bytes);
 }
 
 const Queues::Fills& Queues::fills_around(ResourceIndex port) const {

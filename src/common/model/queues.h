@@ -64,7 +64,7 @@ struct Flow {
     ResourceIndex port = 0;
     std::int32_t rate = 0;       // it differs from port to port only in room that is kept for others, and may be zero
     std::int32_t listed_us = 0;  // zero unless the segment lists its queues
-    std::int32_t crossing_us = 0;
+    std::int32_t jitter_us = 0;
   };
 
   PortDraw first;  // what it brings to its first port, but for that port and its rate
@@ -114,6 +114,8 @@ class Queues {
   // larger than they were there, but for what foreign frames add. Says whether that has changed anything.
   bool set_fed_whole(ResourceIndex port, ResourceIndex input, QueueClass queue, bool is_whole);
   void refresh(ResourceIndex port);
+  // Bounds a switch's ports together, after they have been refreshed. Until then its memory counts as their sum.
+  void refresh_memory(NodeIndex node);
 
   [[nodiscard]] Micros stay_us(ResourceIndex port, QueueClass queue) const;
   [[nodiscard]] Fill fill(ResourceIndex port) const;
@@ -184,6 +186,11 @@ class Queues {
   };
   // A link's two ports, each without the switch's memory and the other direction.
   using Fills = std::array<Fill, 2>;
+  // What a switch's ports can hold.
+  struct Memory {
+    std::int64_t apart_bytes = 0;  // each at its worst
+    std::optional<std::int64_t> together_bytes;
+  };
 
   [[nodiscard]] Input new_input(const PortDraw& draw) const;
   Input& open_input(Queue& queue, const PortDraw& draw);
@@ -192,6 +199,7 @@ class Queues {
   // `changed` stands for the input over which `draw` comes, if it has a rate.
   [[nodiscard]] std::int64_t memory_of_both_classes(const Port& port, std::int64_t apart_bytes, const PortDraw& draw,
                                                     const Input& changed) const;
+  [[nodiscard]] std::int64_t memory_of_all_ports(NodeIndex node, std::int64_t apart_bytes) const;
   [[nodiscard]] Service service_of(ResourceIndex port, QueueClass queue, const Arrivals& small) const;
   [[nodiscard]] static std::int64_t backlog_bytes(const Arrivals& arrivals, std::int64_t capacity);
   [[nodiscard]] std::int64_t backlog_of_frames(ResourceIndex port, const Arrivals& arrivals, std::int64_t capacity,
@@ -205,7 +213,7 @@ class Queues {
   const Plant* plant_;
   absl::node_hash_map<ResourceIndex, Port> ports_;
   absl::flat_hash_map<LinkIndex, Fills> fills_;  // apart from the ports, since most of a search reads only these
-  absl::flat_hash_map<NodeIndex, std::int64_t> memory_bytes_;
+  absl::flat_hash_map<NodeIndex, Memory> memories_;
 };
 
 }  // namespace hollowmere

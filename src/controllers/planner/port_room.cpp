@@ -183,7 +183,7 @@ std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& str
   for (const ResourceIndex link : stretch.links) {
     flow.legs.push_back({.port = link,
                          .rate = static_cast<std::int32_t>(rate),
-                         .crossing_us = static_cast<std::int32_t>(longest_crossing_us(plant_, link))});
+                         .jitter_us = static_cast<std::int32_t>(longest_jitter_us(plant_, link))});
   }
   return flow;
 }
@@ -198,8 +198,7 @@ std::optional<Shortage> PortRoom::shortage_for(const Flow& flow, Slots period) {
       note_cause(leg.port, fill);
       return shortage_at(leg.port, fill, draw.rate, period);
     }
-    draw.lag_us +=
-        level_for(fill.stay_us[draw.queue_class]) - own_wait_us(plant_, leg.port, draw.rate) + leg.crossing_us;
+    draw.lag_us += level_for(fill.stay_us[draw.queue_class]) - own_wait_us(plant_, leg.port, draw.rate) + leg.jitter_us;
     draw.input = leg.port;
   }
   return std::nullopt;
@@ -334,7 +333,7 @@ float PortRoom::least_slots(const Underway& way, ResourceIndex link, std::int64_
 PortRoom::Underway PortRoom::passed(Underway way, ResourceIndex link, std::int64_t bytes) const {
   way.draw.port = link;
   const Micros level_us = level_for(rough_fill_with(way.draw).stay_us[way.draw.queue_class]);
-  way.draw.lag_us += level_us + longest_crossing_us(plant_, link);
+  way.draw.lag_us += level_us + longest_jitter_us(plant_, link);
   way.draw.input = link;
   way.sending = std::max(way.sending, slots_on(link, bytes));
   return way;

@@ -136,7 +136,7 @@ void SegmentFitter::measure(Draft& draft) {
       draft.needed_us += level_us;
       draft.headroom_us += full_us - level_us;
     }
-    draw.lag_us += level_us - own_wait_us(plant_, draw.port, draw.rate) + longest_crossing_us(plant_, draw.port);
+    draw.lag_us += level_us - own_wait_us(plant_, draw.port, draw.rate) + longest_jitter_us(plant_, draw.port);
     draw.input = draw.port;
   }
   effort_.spend(static_cast<std::int64_t>(60 * (draft.end - draft.first)));

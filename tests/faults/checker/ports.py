@@ -57,10 +57,13 @@ class Cabling:
             nodes.append({link["a"]: link["b"], link["b"]: link["a"]}[nodes[-1]])
         return nodes
 
-    def crossing_us(self, name):
+    def jitter_us(self, name):
         link = self.links[name]
         table = self.profiles[link["jitter"]]["table"] if link.get("jitter") else [(0, 0)]
-        return link.get("delay_us", 0) + Fraction(str(min(us for us, tail in table if tail == 0)))
+        return Fraction(str(min(us for us, tail in table if tail == 0)))
+
+    def crossing_us(self, name):
+        return self.links[name].get("delay_us", 0) + self.jitter_us(name)
 
     def frames(self, spec, hop, message):
         """The number of full frames before the last one, and the last one's bytes on the wire.
@@ -84,9 +87,10 @@ class Ports:
     def __init__(self, plant):
         self._cabling, self._limits, self._slot_us = Cabling(plant), limits_of(plant), plant["slot_us"]
         self._frame = self._cabling.full_frame
-        self._crossings = {}  # by link
+        self._jitters = {}  # by link
         self._rates = {}  # by port and class
         self._held = {}  # by port: the most bytes
+        self._inputs = {}  # by port and the port before: the inputs of each class
         self._segments = []
         self._passing = defaultdict(list)  # port -> each segment that passes it, with the port's place in that
 
@@ -106,7 +110,7 @@ class Ports:
                                   hop.get("class", "large"), hop["queue_us"], flow)
                 self._segments.append(segment)
                 for place, port in enumerate(segment.ports):
-                    self._crossings[port[0]] = float(cabling.crossing_us(port[0]))
+                    self._jitters[port[0]] = float(cabling.jitter_us(port[0]))
                     self._passing[port].append((segment, place))
 
     def _lag_us(self, segment, place, levels):
@@ -118,7 +122,7 @@ class Ports:
             stays = [levels[port, segment.queue] for port in ports]
             if ports and not flow.counts_frames:
                 stays[0] = max(stays[0] - flow.lag_us * flow.rate / self._limits[ports[0]], 0)
-        return flow.lag_us + sum(stays) + sum(self._crossings[link] for link, _ in ports)
+        return flow.lag_us + sum(stays) + sum(self._jitters[link] for link, _ in ports)
 
     def _flows(self, port, levels):
         """By class and the port before. Segments that share a pacer count once, with the worst of their numbers."""
@@ -144,7 +148,7 @@ class Ports:
         line = self._cabling.links[before[0]]["mbps"] * self._slot_us / 8
         left_with = outputs[before, queue] if rate == self._rates[before, queue] else inf
         return Input(flows, min(burst, left_with), rate,
-                     self._frame + line * self._crossings[before[0]] / self._slot_us, line, left_with)
+                     self._frame + line * self._jitters[before[0]] / self._slot_us, line, left_with)
 
     def _backlog(self, _port, inputs, served):
         """Each input brings the lesser of two lines, each a burst and a rate. The worst time is where two cross."""
@@ -184,11 +188,12 @@ class Ports:
                 waits_for = max(first, self._frame) if queue == "small" else first
                 ahead = backlog(port, inputs, served) + waits_for - ROUNDING
                 burst, rate = sum(one.burst for one in inputs), self._rates[port, queue]
-                spread = (waits_for + self._frame) / served + self._crossings[port[0]] / self._slot_us
+                spread = (waits_for + self._frame) / served + self._jitters[port[0]] / self._slot_us
                 worst[queue] = Worst(ahead, ceil(ahead * self._slot_us / served), burst + rate * spread - ROUNDING)
                 first, served = first + burst, served - rate
                 for before, one in zip(flows, inputs):
                     cables[before].append(one)
+        self._inputs[port] = cables
         ahead = max(one.ahead for one in worst.values())
         if len(worst) > 1:
             both = [Input([flow for one in own for flow in one.flows], sum(one.burst for one in own),
@@ -223,14 +228,35 @@ class Ports:
                 if stay_us > allowed_us:
                     yield f"link {link} from {at} can hold a frame for {stay_us} us"
 
+    def _held_together(self, ports):
+        """What a switch holds has come over its cables in the last so many slots, or is left of what waited then.
+
+        That is least at a time at which one of the ports has just sent all that can wait in it.
+        """
+        cables = defaultdict(list)
+        for port in ports:
+            for before, inputs in self._inputs[port].items():
+                cables[before] += inputs
+        lines = [(sum(one.burst for one in own), sum(one.rate for one in own), own[0].head, own[0].line)
+                 for own in cables.values()]
+        return min(sum(self._held[port] for port in ports), *(
+            sum(min(burst + rate * time, head + line * time) for burst, rate, head, line in lines)
+            + sum(max(self._held[port] - self._limits[port] * time, self._frame) for port in ports) - ROUNDING
+            for time in [(self._held[port] - self._frame) / self._limits[port] for port in ports]))
+
+    def _ports_by_node(self):
+        ports = defaultdict(list)
+        for port in self._held:
+            ports[port[1]].append(port)
+        return ports
+
     def _memory_faults(self):
-        memory = Counter()
         for (link, at), held in self._held.items():
-            memory[at] += held
             if held > self._cabling.nodes[at].get("port_buffer_bytes", inf):
                 yield f"link {link} from {at} can queue {held:.0f} bytes"
-        for at, held in memory.items():
-            if held > self._cabling.nodes[at].get("buffer_bytes", inf):
+        for at, ports in self._ports_by_node().items():
+            memory = self._cabling.nodes[at].get("buffer_bytes", inf)
+            if sum(self._held[port] for port in ports) > memory and (held := self._held_together(ports)) > memory:
                 yield f"switch {at} can queue {held:.0f} bytes"
 
     def _queue_faults(self, backlog, levels):
@@ -267,3 +293,9 @@ class Ports:
         for (_, at), held in self._held.items():
             memories[at] = max(memories[at], ceil(held))
         return memories
+
+    def least_shared_memory(self, switch):
+        """The least `buffer_bytes` that it could state, and the sum of its ports' worst. There must be no fault."""
+        self.least_allowances()
+        ports = self._ports_by_node()[switch]
+        return ceil(self._held_together(ports)), ceil(sum(self._held[port] for port in ports))

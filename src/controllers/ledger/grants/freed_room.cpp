@@ -103,7 +103,7 @@ std::vector<Flow> flows_in(const Plant& plant, const FreedRoom& room) {
                   .queue_class = share.queue_class,
                   .frame_bytes = share.burst_bytes};
     for (const ResourceIndex port : share.before)
-      flow.legs.push_back({.port = port, .crossing_us = static_cast<std::int32_t>(longest_crossing_us(plant, port))});
+      flow.legs.push_back({.port = port, .jitter_us = static_cast<std::int32_t>(longest_jitter_us(plant, port))});
     flow.legs.push_back({share.port, static_cast<std::int32_t>(std::min<std::int64_t>(share.rate, INT32_MAX))});
   }
   return flows;
