@@ -23,9 +23,20 @@ PlantPtr two_trunks() {
   return std::make_shared<const Plant>(std::move(layout));
 }
 
+// As above, but the second trunk is a detour by one more switch.
+PlantPtr trunk_and_detour() {
+  Layout layout = two_trunks()->layout();
+  const NodeIndex between = layout.nodes.size();
+  layout.nodes.push_back(layout.nodes[kCameraSwitch]);
+  layout.nodes.back().id = "sw-between";
+  layout.links.back().b = between;
+  layout.links.push_back({"trunk-3", between, kSwitch, 1'000, 1, 125'000});
+  return std::make_shared<const Plant>(std::move(layout));
+}
+
 class BadWays : public RepairTest {
  protected:
-  BadWays() : RepairTest(two_trunks()) {
+  explicit BadWays(const PlantPtr& plant = two_trunks()) : RepairTest(plant) {
     for (const auto& [edge, id] : {std::pair(kEdgeA, "a"), {kEdgeB, "b"}, {kEdgeC, "c"}}) run_on(edge, id, 5);
   }
 
@@ -74,6 +85,43 @@ TEST_F(BadWays, AChainThatLeavesALossyWayLeavesItsTrunkToo) {
   ASSERT_EQ(ledger.find("a")->grants.size(), 2);
   const Holding next = std::ranges::max(ledger.find("a")->grants, {}, &Holding::id);
   EXPECT_FALSE(uses(ledger.plant(), *next.grant, link_part(trunk)));
+}
+
+class LossyShortCut : public BadWays {
+ protected:
+  LossyShortCut() : BadWays(trunk_and_detour()) {
+    for (const char* id : {"b", "c"}) retire(id);
+    leader.grooms = true;
+  }
+
+  // The verdicts are the judge's: a way is degraded once it has lost frames, and forgotten when nobody has used it for
+  // a while. Says how often the chain has met the loss.
+  int live_for(Micros time, bool is_lossy) {
+    int losses = 0;
+    for (; time > 0; time -= 100 * kMillisecond) {
+      const Way way = way_from_camera("a");
+      if (is_lossy && trunk_of(way) == short_cut && find_bad_way(ledger.tables().bad_ways, way) == nullptr) {
+        judge_way(way, Condition::degraded);
+        ++losses;
+      }
+      for (const BadWay& bad : std::vector(ledger.tables().bad_ways)) {
+        if (ledger.tables().time_us > bad.since_us + micros(timers::kHoldFor)) judge_way(bad.way, Condition::healthy);
+      }
+      leader.mend();
+      start("a");
+      leader.pass(100 * kMillisecond);
+    }
+    return losses;
+  }
+
+  const LinkIndex short_cut = trunk_of(way_from_camera("a"));
+};
+
+TEST_F(LossyShortCut, N3000IsTriedOnceMoreByHealingAndThenLeftAloneForMinutes) {
+  EXPECT_EQ(live_for(120 * kSecond, true), 2);
+  EXPECT_NE(trunk_of(way_from_camera("a")), short_cut);
+  live_for(180 * kSecond, false);
+  EXPECT_EQ(trunk_of(way_from_camera("a")), short_cut);
 }
 
 TEST_F(BadWays, N2263ThatAreDegradedComeAfterAllOthersAndBeforeARevocation) {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "admission/plan_request.h"
-#include "healing/healing.h"
 #include "healing/merging.h"
 #include "ledger/failures/home.h"
 
@@ -21,6 +20,8 @@ constexpr Micros kGatherFor = 100 * kMillisecond;
 constexpr Micros kHomecomingLapses = kSecond;
 // Chains that have other room must not wait for many slow moves.
 constexpr Micros kLongestHomecoming = 2500 * kMillisecond;
+// Each try of a path that has lost frames can cost more of them.
+constexpr Micros kMisledFor = 256 * kSecond;
 constexpr int kRestPerWork = 10;
 constexpr std::size_t kPlansInARound = 1'000;
 
@@ -53,6 +54,10 @@ void Groomer::on_change(const ledger::StatusChange& change, Micros now) {
   if (frees_a_seat(change.before.get(), chain)) thin_out(now);
   healing_.is_due |= !chain.home.empty();
   lacking_ = lacking_ + (lacks(change.after) ? 1 : 0) - (lacks(change.before) ? 1 : 0);
+  if (chain.degraded && std::ranges::count(chain.grants, Purpose::heal, &Holding::purpose) > 0) {
+    misled_.insert(chain.id());
+    misled_until_ = std::min(misled_until_, now + kMisledFor);
+  }
   if (!is_being_groomed(chain)) {
     if (!moving_.empty()) moving_.erase(chain.id());
   } else if (moving_.insert(chain.id()).second) {
@@ -92,6 +97,11 @@ void Groomer::tend(const ledger::Ledger& ledger, Micros now, bool leading, bool 
   now_ = now;
   healing_.is_due |= std::exchange(openings_, ledger.tables().openings) != ledger.tables().openings && is_worn_;
   if (now >= moving_until_) moving_.clear();
+  if (now >= misled_until_) {
+    misled_.clear();
+    misled_until_ = kNever;
+    healing_.is_due = true;
+  }
   if (!leading || (planning_ && pool_.background_wait() > 0)) return stop();  // or a request needs the thread
   if (planning_ || is_proposing_ || !moving_.empty() || !repairs_are_idle) return;
   look_at_agents(ledger);
@@ -118,10 +128,10 @@ void Groomer::plan(Duty& duty) {
   const Scope scope = &duty == &homecoming_ ? Scope::homecoming : Scope::all;
   const auto found = std::make_shared<Healing>();
   job_pool::Job job{.size = kPlansInARound, .wants_view = true};
-  job.work = [found, merges, scope](job_pool::Workspace& workspace) {
+  job.work = [found, merges, scope, misled = misled_](job_pool::Workspace& workspace) {
     auto& [planner, view, progress, foreseen] = workspace;
     if (!merges) {
-      *found = plan_healing(planner, *view, scope, progress);
+      *found = plan_healing(planner, *view, scope, progress, misled);
     } else {
       *found = {plan_merges(planner, *view, progress)};
     }

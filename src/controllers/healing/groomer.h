@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <string>
 
-#include "healing/itinerary.h"
+#include "healing/healing.h"
 #include "job_pool/pool.h"
 #include "ledger/command_log.h"
 #include "ledger/ledger.h"
@@ -51,6 +51,8 @@ class Groomer {
   Micros homecoming_until_ = 0;
   bool is_worn_ = false;        // the last plan left a chain worse off than before its failure
   bool awaits_a_part_ = false;  // it left a chain alone until a part is back
+  Misled misled_;
+  Micros misled_until_ = kNever;  // then all of them may try again
 
   job_pool::ProgressPtr planning_;
   Itinerary itinerary_;

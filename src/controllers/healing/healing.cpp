@@ -30,7 +30,7 @@ class Search {
   Search(planner::Planner& planner, const ledger::Tables& tables, job_pool::Progress& progress)
       : planner_(planner), tables_(tables), progress_(progress), shuffle_(planner, tables) {}
 
-  Healing run(Scope scope) {
+  Healing run(Scope scope, const Misled& misled) {
     std::vector<Mover*> lacking;
     std::vector<Mover*> others;
     bool is_part_awaited = false;
@@ -39,7 +39,8 @@ class Search {
       is_part_awaited |= waits;
       if (chain->state != State::revoked && (chain->home.empty() || waits)) continue;
       Mover& mover = shuffle_.mover_of(chain->id());
-      if (mover.can_move) (mover.lacks ? lacking : others).push_back(&mover);
+      if (mover.can_move && (mover.lacks || !misled.contains(chain->id())))
+        (mover.lacks ? lacking : others).push_back(&mover);
     }
     for (std::vector<Mover*>* movers : {&lacking, &others}) {
       std::ranges::stable_sort(*movers, std::greater(), [](const Mover* mover) {
@@ -215,9 +216,9 @@ bool has_become_too_slow(const Occupancy& booked, const ledger::Tables& tables, 
   return machines.find(node) != nullptr && !booked.agent_loads().use_at(node, machines).fits();
 }
 
-Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope,
-                     job_pool::Progress& progress) {
-  return Search(planner, tables, progress).run(scope);
+Healing plan_healing(planner::Planner& planner, const ledger::Tables& tables, Scope scope, job_pool::Progress& progress,
+                     const Misled& misled) {
+  return Search(planner, tables, progress).run(scope, misled);
 }
 
 }  // namespace hollowmere::healing
