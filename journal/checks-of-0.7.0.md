@@ -1,0 +1,62 @@
+# The checks of 0.7.0 against earlier releases
+
+A tester that is a model, and had not written the code, made these on 924a54f3 with the fix of [N3000](bugs/n3000-healed-onto-a-lossy-trunk.md), which was its one find.
+The machine had a load of 40 to 100 on 32 cores. [The record against the promises](outside-check-of-0.7.0.md) is another check.
+
+## Data
+
+Each release was built from its own commit, filled a plant until it refused chains, and was killed. This release then opened its directories twice, and restored its backup.
+
+| Release | Result for 48 chains and 69 idempotency keys |
+|---|---|
+| 213c792 and 5f5c97e, which have no backups, and 66dbdd8 | All run. The 15 grants that today's `verify` names as unproven were placed again, and the others are the same. |
+| 796ca03, eab1138, 93046f2d, 6eda2839, 4665c882 | All run, with the same grants. |
+
+Running plants of 0.6.0 and 0.5.0 then followed [the manual](../docs/upgrading.md). They had a ring of four Linux bridges, TLS, hosted devices, and programs with their own release's SDKs that were never restarted.
+There were two trackers, in Python and in C, a protected chain, an open trial and a timed change.
+
+- Results came again 6 to 8 s after the stop, on the same grants and fallbacks. Both states went on, from the agents' files.
+- The trial committed, and the timed change came within 0.1 s of its time. Tokens, a key and the counts were kept.
+- A drain moved the stored grants, the old backup was restored, and the way back to the old release worked. No PLC heard a cycle twice or out of order, and no old state returned untold.
+
+## The programs of 0.6.0
+
+Its four demos with real programs and its two adapters ran unchanged. Its `openapi.json` has no call, field or value that is gone or has another type.
+
+We also ran 35 modules of its own end-to-end tests, with its SDKs and examples, against the new program. These failed:
+
+| Tests | Why |
+|---|---|
+| 31 that use its outside checker | It takes `queue_us` for a list. **A client that reads the hops of new grants on passive switches must be changed,** as the changelog says. |
+| One that compares `explain` with the old manual | The grant is another. |
+| One with a protected chain on a model with two processes | That is now refused, as the changelog says. |
+| Two that wait for a miss after an answer that is 20 ms late | Such a frame now goes on, and meets its deadline. |
+| One that waits for a miss after a stage is killed | The repair was over before the next frame. |
+| One that looks for a node's name anywhere in the ledger | The ledger now has `agents`. |
+
+## The scripts of 0.5.0's bugs
+
+We ran all 223, those that need earlier releases too, and one for N3000. N1514, N1593, N1596, N1598 and N1639 showed, as on 0.6.0. N1595's passes, since the example now books more, but its stricter copy in `tests/known` still shows it.
+
+At a load of 100, four more showed and two failed in their set-up: N1549, N1561, N1592, N1638, N1588 and N1600. Each passed its second run. Those of N1549, N1561 and N1638 then passed twice more, as they did on 0.6.0 beside them.
+In that run the pilot and two tests of examples failed once too, and so did the upgrade from 0.5.0, whose chains had only 86 to 99% on time. We did not trace those failures.
+
+Ten scripts had to be adapted:
+
+| Scripts | Change |
+|---|---|
+| N1640, N1646 to N1648, N1650, N1651 | Their stand-in for an agent speaks the new protocol. Three now first prove that it is understood, since one that is ignored would pass. |
+| N1509, N1631 | `queue_us` may be one number, and those ports go to the outside checker. |
+| N1624 | The shared model has two processes on each node. |
+| N1623 | The other room is cordoned at first, since the chain now begins there. Our first try mirrored the scene instead, and that found N3000. |
+
+The first eight still show their bugs on 0.5.0.
+
+## The package
+
+The `.deb` and the tarball were each unpacked elsewhere, and followed [the guide to programs](../docs/programs.md): about 100 results of 100 were right through a drain from Python to C. A chain all in C kept its state.
+Neither was installed, so the units and the package's scripts did not run.
+
+## Building eight releases
+
+Most of a file's time goes into headers, so we compiled up to 16 files of a folder together, at `-O1` or `-O0`, and split a group whose private names clashed. The 565 files of 0.6.0 made 123 objects in four minutes.
