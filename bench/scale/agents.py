@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Real controllers with TLS, and an agent for each of a site's 15,000 machines. Each step prints a line of JSON.
 
-    cmake --build build --target hollowmere swarm
+    cmake --build build --target hollowmere swarm narrows
     bench/scale/agents.py DIR [OPTIONS] STEP...
     bench/scale/agents.py /tmp/site up load cost fail:edges=40:follower-power cost heal roll:edges=10
     hollowmere generate /tmp/campus --topology campus --edge-nodes 1000 --hosted
     bench/scale/agents.py /tmp/run --workload /tmp/campus --planners 6 up load:apply cost:4:200 model grow:edge alter
+    bench/scale/agents.py /tmp/slow --edge-nodes 750 --narrows 30000:300:0 up stay:10 pause:3 stay:10
     bench/planner/passive_switches.py --cases campus --write /tmp
     bench/scale/agents.py /tmp/run --workload /tmp/campus-1 --agents 1000 up load cost:3:200 fail:power=block13-it
 
@@ -35,7 +36,7 @@ from typing import Any
 from deployment import Deployment
 from failure_trial import FailureTrial
 from rig import Json, Workload, harness
-from swarm import CONNECTIONS, RUN, TABLES
+from swarm import CONNECTIONS, DIALS, RUN, TABLES
 
 
 def thread_seconds(pid: int, waiting: bool = False) -> dict[str, float]:
@@ -75,6 +76,30 @@ class Steps:
 
     def sleep(self, seconds: str) -> Json:
         time.sleep(float(seconds))
+        return {}
+
+    def stay(self, seconds: str) -> Json:
+        """Each second: the nodes that are not healthy, the tables that agents have taken, and the wait for a read."""
+        site, rows = self.site, []
+        dials, tables = sum(site.swarm.column(DIALS)), sum(site.swarm.column(TABLES))
+        for _ in range(int(seconds)):
+            began = time.monotonic()
+            status, body = site.call(site.live()[0], "/v1/cluster", timeout=0.9)
+            waited_ms = round(1000 * (time.monotonic() - began))
+            time.sleep(max(0.0, began + 1 - time.monotonic()))
+            before, tables = tables, sum(site.swarm.column(TABLES))
+            rows.append((len(json.loads(body)["parts"]) if status == 200 else None, tables - before, waited_ms))
+        return (dict(zip(("unwell", "tables", "read_ms"), zip(*rows)))
+                | {"dials": sum(site.swarm.column(DIALS)) - dials}
+                | (site.narrows.last(len(rows)) if site.narrows else {}))
+
+    def pause(self, seconds: str) -> Json:
+        """Of all controllers."""
+        for pid in self.site.pids():
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(float(seconds))
+        for pid in self.site.pids():
+            os.kill(pid, signal.SIGCONT)
         return {}
 
     def load(self, way: str = "replay") -> Json:
@@ -335,6 +360,9 @@ def read_options() -> argparse.Namespace:
     parser.add_argument("--processes", type=int, default=8, help="of the swarm")
     parser.add_argument("--controller-cores", default="", help="as for taskset; 0-7/8-15/16-23 gives each its own")
     parser.add_argument("--swarm-cores", default="")
+    parser.add_argument("--narrows", metavar="PACKETS_A_SECOND:LINE_MS:LOSS_PERCENT",
+                        help="a slow network in front of each controller; see narrows.cpp")
+    parser.add_argument("--narrows-cores", default="")
     parser.add_argument("--seed", type=int, default=1)
     return parser.parse_intermixed_args()
 

@@ -16,6 +16,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
+from narrows import Narrows
 from rig import Json, Workload, harness
 from swarm import CONNECTIONS, DIALS, ORDER, RUN, TABLES, Swarm, spawn
 
@@ -24,6 +25,7 @@ CLUSTER_PORT, API_PORT = 7500, 7600
 
 class Deployment:
     swarm: Swarm
+    narrows: Narrows | None = None
 
     def __init__(self, options: argparse.Namespace, workload: Workload, doomed: Iterable[str]):
         """The nodes that `doomed` picks have an agent each, also where the others share theirs."""
@@ -84,6 +86,9 @@ class Deployment:
         self.folder.mkdir()
         self.tls = ssl.create_default_context(cafile=self.certs / "client/ca.pem")
         self.headers = {"Authorization": "Bearer " + (self.certs / "client/token").read_text().strip()}
+        if self.options.narrows:
+            self.narrows = Narrows(self.folder, range(CLUSTER_PORT, CLUSTER_PORT + self.options.controllers),
+                                   self.options.narrows, self.options.narrows_cores)
         self.cli("init", "--data-dir", self.folder / "c0", "--plant", self.workload.plant_file)
         for index in range(self.options.controllers):
             self.start_controller(index)
@@ -95,7 +100,8 @@ class Deployment:
         harness.wait_for(lambda: all(map(self.is_ready, self.controllers)), "the controllers")
 
     def stop(self) -> None:
-        for process in [*self.controllers.values(), *([self.swarm.process] if hasattr(self, "swarm") else [])]:
+        others = (getattr(self, "swarm", None), self.narrows)
+        for process in [*self.controllers.values(), *(other.process for other in others if other)]:
             process.kill()
             process.wait()
 

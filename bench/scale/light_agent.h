@@ -26,7 +26,8 @@ class LightAgent {
     now_ = now;
     for (Decoder in(bytes); !in.done();) {
       const auto message = in.get<protocol::ToAgent>();
-      if (session_.accept(controller, message)) std::visit([this](const auto& one) { take(one); }, message);
+      if (session_.accept(controller, message, host_time(now)))
+        std::visit([this](const auto& one) { take(one); }, message);
     }
   }
 

@@ -23,6 +23,7 @@ class Sessions : public testing::Test {
     int hellos = 0;
     int acks = 0;
     bool owes_ack = false;
+    Duration lateness{};  // after its last heartbeat
     std::vector<HostTime> heartbeats;
     std::vector<protocol::Heartbeat> words;  // those of them that came in full
   };
@@ -44,9 +45,11 @@ class Sessions : public testing::Test {
       }
       for (std::uint32_t index = 0; index < controllers.size(); ++index) {
         Controller& controller = controllers[index];
-        if (!controller.offer || !std::exchange(controller.owes_ack, false)) continue;
+        if (!controller.offer || !controller.owes_ack || now < controller.heartbeats.back() + controller.lateness)
+          continue;
+        controller.owes_ack = false;
         ++controller.acks;
-        session.accept(index, protocol::Ack{*controller.offer});
+        session.accept(index, protocol::Ack{*controller.offer}, now);
       }
     }
   }
@@ -72,8 +75,8 @@ class Sessions : public testing::Test {
                             number = subscription.number;
                             bookmark = subscription.bookmark;
                             if (!controller.offer || !welcomes) return;
-                            EXPECT_TRUE(session.accept(index, protocol::Welcome{number}));
-                            EXPECT_TRUE(session.accept(index, protocol::Table{}));
+                            EXPECT_TRUE(session.accept(index, protocol::Welcome{number}, now));
+                            EXPECT_TRUE(session.accept(index, protocol::Table{}, now));
                           },
                           [&](protocol::Unsubscribe) { subscribed.erase(index); },
                           [](const auto&) {}};
@@ -188,6 +191,40 @@ TEST_F(Sessions, LeavesASilentControllerAfterThreeHeartbeatsHoweverManyOthersAre
   EXPECT_TRUE(session.current());
 }
 
+TEST_F(Sessions, N2765NeitherAsksNorTurnsToCrowdedControllersWhileItsOwnIsOnlyLate) {
+  const std::uint32_t first = own();
+  for (Controller& controller : controllers) controller.lateness = 50ms;
+  run(2s);
+  for (Controller& controller : controllers) controller.heartbeats.clear();
+  for (int lapse = 0; lapse < 10; ++lapse) {
+    controllers[first].offer = lapse % 2 == 0 ? std::optional(Offer::none) : std::nullopt;
+    run(300ms);
+    controllers[first].offer = Offer::follower;
+    run(400ms);
+  }
+  EXPECT_EQ(number, 1);
+  EXPECT_EQ(controllers[(first + 1) % 5].heartbeats.size(), 10);
+  controllers[first].offer.reset();
+  run(1s);
+  EXPECT_NE(own(), first);
+}
+
+TEST_F(Sessions, N2765AsksLittleOfABetterControllerAndReturnsOnlyOnceThatHasRoom) {
+  const std::uint32_t first = own();
+  controllers[first].offer = Offer::none;
+  controllers[first].lateness = 50ms;
+  run(2s);
+  controllers[first].offer = Offer::follower;
+  run(10s);
+  EXPECT_NE(own(), first);
+  controllers[first].lateness = 0ms;
+  controllers[first].heartbeats.clear();
+  const HostTime began = now;
+  while (own() != first && now < began + 9s) run(1ms);
+  EXPECT_EQ(own(), first);
+  EXPECT_LE(std::ssize(controllers[first].heartbeats), (now - began) / timers::kDirectEvery + 4);
+}
+
 TEST_F(Sessions, AStarvedAgentStillLeavesASilentController) {
   const std::uint32_t lost = own();
   controllers[lost].offer = std::nullopt;
@@ -247,15 +284,15 @@ TEST_F(Sessions, ActsOnNothingFromAnEarlierSubscriptionOrAnotherController) {
   session.renew();
   run(1ms);
   EXPECT_FALSE(session.current());
-  EXPECT_FALSE(session.accept(own(), protocol::Welcome{number - 1}));
-  EXPECT_FALSE(session.accept(own(), protocol::Table{}));
-  EXPECT_FALSE(session.accept((own() + 1) % 5, protocol::Welcome{number}));
-  EXPECT_TRUE(session.accept(own(), protocol::Welcome{number}));
-  EXPECT_THROW(session.accept(own(), protocol::Remove{}), DecodeError);
+  EXPECT_FALSE(session.accept(own(), protocol::Welcome{number - 1}, now));
+  EXPECT_FALSE(session.accept(own(), protocol::Table{}, now));
+  EXPECT_FALSE(session.accept((own() + 1) % 5, protocol::Welcome{number}, now));
+  EXPECT_TRUE(session.accept(own(), protocol::Welcome{number}, now));
+  EXPECT_THROW(session.accept(own(), protocol::Remove{}, now), DecodeError);
 }
 
 TEST_F(Sessions, ResumesFromItsBookmarkUnlessItsTableWasChangedByOtherMeans) {
-  session.accept(own(), protocol::Bookmark{.revision = 7});
+  session.accept(own(), protocol::Bookmark{.revision = 7}, now);
   welcomes = false;
   controllers[own()].offer.reset();
   run(400ms);
@@ -264,7 +301,8 @@ TEST_F(Sessions, ResumesFromItsBookmarkUnlessItsTableWasChangedByOtherMeans) {
   session.renew();
   run(1ms);
   EXPECT_FALSE(bookmark);
-  EXPECT_FALSE(session.accept(own(), protocol::Welcome{2})) << "its table would keep the grants that have been changed";
+  EXPECT_FALSE(session.accept(own(), protocol::Welcome{2}, now))
+      << "its table would keep the grants that have been changed";
 }
 
 TEST_F(Sessions, OpensAConnectionAfreshOnlyIfItHasAnsweredBefore) {
@@ -340,7 +378,7 @@ TEST_F(Sessions, GetsInLineAtOneRestartedControllerBeforeTheNextUntilOneAnswers)
 TEST_F(Sessions, NothingPassesDuringACutAndNoConnectionOutlivesIt) {
   const std::size_t before = controllers[0].heartbeats.size();
   session.set_cut(true);
-  EXPECT_FALSE(session.accept(own(), protocol::Remove{}));
+  EXPECT_FALSE(session.accept(own(), protocol::Remove{}, now));
   run(1s);
   EXPECT_EQ(controllers[0].heartbeats.size(), before);
   EXPECT_TRUE(controllers[0].connected);

@@ -33,28 +33,53 @@ TEST(PostcardSeals, OpenOnlyWhatTheOtherEndHasSealed) {
   EXPECT_EQ(std::tuple(opened.number, opened.frames_before, opened.frame), std::tuple(7, 3, "a beat"));
 }
 
-TEST(PostcardTrusts, NeedEightRepliesInARowAndAPromptOne) {
-  PostcardTrust trust;
-  const auto exchanges_until_trusted = [&] {
-    int count = 0;
-    for (; !trust.holds() && count < 100; ++count) EXPECT_TRUE(trust.note_reply(trust.next(0).value(), 100));
-    return count;
-  };
-  EXPECT_EQ(exchanges_until_trusted(), 8);
-  const std::uint64_t late = trust.next(0).value();
-  EXPECT_FALSE(trust.holds());
-  EXPECT_TRUE(trust.note_reply(late, PostcardTrust::kPatienceUs));
-  EXPECT_FALSE(trust.note_reply(late, 0));
-  EXPECT_EQ(exchanges_until_trusted(), 1);
-  EXPECT_TRUE(trust.next(0)) << "this one is lost";
-  EXPECT_EQ(exchanges_until_trusted(), 8);
+TEST(PostcardTrusts, HoldFromTheFirstReplyUntilTwoTriesHaveHadNone) {
+  PostcardTrust trust(0);
+  EXPECT_FALSE(trust.holds(0));
+  const std::uint64_t first = trust.next(0);
+  EXPECT_FALSE(trust.note_reply(first + 1, 100));
+  EXPECT_TRUE(trust.note_reply(first, 100));
+  EXPECT_FALSE(trust.note_reply(first, 100));
+  EXPECT_TRUE(trust.holds(9 * kSecond));
+  EXPECT_GT(trust.next(9 * kSecond), first);
+  EXPECT_FALSE(trust.is_overdue(9'029 * kMillisecond));
+  EXPECT_TRUE(trust.is_overdue(9'031 * kMillisecond));
+  EXPECT_TRUE(trust.holds(9'059 * kMillisecond));
+  EXPECT_FALSE(trust.holds(9'060 * kMillisecond));
+}
+
+TEST(PostcardTrusts, NeverGiveANumberTwice) {
+  PostcardTrust trust(kSecond);
+  std::uint64_t last = 0;
+  for (const Micros now : {kSecond, kSecond, kSecond - 1, 2 * kSecond, Micros{0}}) {
+    const std::uint64_t number = trust.next(now);
+    EXPECT_GT(number, std::exchange(last, number));
+  }
+}
+
+TEST(PostcardTrusts, N2765SendNothingTwiceOnAWayThatIsOnlySlow) {
+  constexpr Micros kBeat = 100 * kMillisecond;
+  PostcardTrust trust(0);
+  std::vector<std::uint64_t> numbers;
+  for (std::size_t beat = 0; beat < 50; ++beat) {
+    const Micros now = static_cast<Micros>(beat) * kBeat;
+    if (beat >= 3) {
+      EXPECT_TRUE(trust.note_reply(numbers[beat - 3], now));
+      EXPECT_TRUE(trust.holds(now + kBeat));
+    }
+    numbers.push_back(trust.next(now));
+    EXPECT_EQ(trust.is_overdue(now + kBeat), beat < 3);
+  }
+  for (Micros now = 5 * kSecond; now < 7 * kSecond; now += kBeat) trust.note_reply(trust.next(now), now);
+  EXPECT_TRUE(trust.is_overdue(7 * kSecond - kBeat + 30 * kMillisecond)) << "the way is quick again";
 }
 
 TEST(PostcardTrusts, SeldomTryAWayThatIsClosed) {
-  PostcardTrust trust;
+  PostcardTrust trust(0);
   int tries = 0;
-  for (Micros now = 0; now < 60 * kSecond; now += 100 * kMillisecond) tries += trust.next(now) ? 1 : 0;
-  EXPECT_EQ(tries, 16 + 11);
+  for (Micros now = 0; now < 60 * kSecond; now += 100 * kMillisecond)
+    tries += trust.is_worth_a_try(now) && trust.next(now) > 0 ? 1 : 0;
+  EXPECT_EQ(tries, 8 + 10);
 }
 
 // The far end answers each frame with "re", and its postcards come to the second of two letterboxes.
@@ -74,7 +99,7 @@ class Postcards : public ::testing::Test {
     }
   }
 
-  // That takes eight exchanges, and more if the test is stalled. Returns the answer.
+  // That takes two exchanges, and more if the test is stalled. Returns the answer.
   std::string ask_until_by_postcard() {
     for (const Micros patience = monotonic_now() + 60 * kSecond; monotonic_now() < patience;) {
       near_->ask("ask");

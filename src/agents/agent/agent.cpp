@@ -98,7 +98,8 @@ class Agent::Parts final : private dataplane::Listener {
     try {
       for (Decoder decoder(bytes); !decoder.done();) {
         auto message = decoder.get<protocol::ToAgent>();
-        if (session.accept(controller, message)) std::visit([this](auto& held) { take(std::move(held)); }, message);
+        if (session.accept(controller, message, host_time(now_.local)))
+          std::visit([this](auto& held) { take(std::move(held)); }, message);
       }
     } catch (const DecodeError& error) {
       output_.remarks.push_back(fmt::format("Controller {} makes no sense: {}.", controller, error.what()));

@@ -86,7 +86,7 @@ Duration Session::stretched(Duration duration) const {
   return std::chrono::duration_cast<Duration>(duration * stretch_);
 }
 
-bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message) {
+bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message, HostTime now) {
   Line& line = lines_[controller];
   if (!line.open) return false;
   if (std::holds_alternative<protocol::Rejected>(message) || std::holds_alternative<protocol::AskMisses>(message) ||
@@ -97,7 +97,7 @@ bool Session::accept(std::uint32_t controller, const protocol::ToAgent& message)
     if (ack->offer > Offer::follower) throw DecodeError("an offer is unknown");
     has_newcomer_ |= !line.said;
     line.said = ack->offer;
-    line.asked = false;
+    line.promptness.note_answer(now);
     if (ack->clock) line.era = ack->clock->era;
     if (ack->clock && controller == own_) era_ = line.era;
     return controller == own_;
@@ -200,11 +200,11 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
   bool preferred = true;
   for (const std::uint32_t controller : preference_) {
     Line& line = lines_[controller];
-    const bool asks = controller == own_ || is_worth_asking(line, preferred);
+    const bool asks = controller == own_ || is_worth_asking(line, preferred, now);
     preferred &= controller != own_;
     // A controller that is paused for long would only wake to a backlog of old words.
     if (!line.open || !(asks || is_news) || line.missed >= kGivenUp) continue;
-    line.asked |= asks;
+    if (asks) line.promptness.note_question(now);
     beat.wants_ack = asks;
     beat.apply_to(word_);
     tell(controller, std::exchange(line.has_word, true) ? protocol::ToController(beat) : word_);
@@ -212,13 +212,26 @@ void Session::report(protocol::LinkReports links, HostTime now, std::optional<Pl
 }
 
 // When controllers are overloaded, all agents look for another at once. Their questions must not add much to the load.
-bool Session::is_worth_asking(const Line& line, bool preferred) const {
-  if (line.asked) return false;
+bool Session::is_worth_asking(const Line& line, bool preferred, HostTime now) const {
+  if (line.promptness.owes_answer()) return false;
   if (!line.said || line.missed >= kDirect) return true;
+  if (shuns(line, now)) return false;
   const Offer own = own_offer(kPrompt);
-  if (own != Offer::none) return line.said == Offer::follower && (preferred || own == Offer::leader);
+  if (own != Offer::none) {
+    const bool is_better = line.said == Offer::follower && (preferred || own == Offer::leader);
+    return is_better && now + 2 * timers::kHeartbeatEvery >= rebalances_at();
+  }
   const bool own_answers = own_ && lines_[*own_].missed <= kPrompt;
   return line.said != Offer::none || !own_answers || line.missed >= timers::kMissedHeartbeats;
+}
+
+// An agent that turned to a crowded controller would make it later still, and then its agents would move too.
+bool Session::shuns(const Line& line, HostTime now) const {
+  return line.promptness.is_crowded() && own_ && now < served_at_ + stretched(timers::kOverdueAfter);
+}
+
+HostTime Session::rebalances_at() const {
+  return outbid_since_ ? *outbid_since_ + stretched(timers::kRebalanceAfter) : host_time(kNever);
 }
 
 void Session::subscribe(std::uint32_t controller) {
@@ -229,21 +242,24 @@ void Session::subscribe(std::uint32_t controller) {
 }
 
 void Session::choose(HostTime now) {
-  const auto offer_of = [&](std::uint32_t controller) {
-    return lines_[controller].offer(controller == own_ ? kTolerated : kPrompt);
-  };
-  const std::uint32_t best = *std::ranges::max_element(preference_, {}, offer_of);
   const bool served = own_offer(kTolerated) != Offer::none;
+  if (served) served_at_ = now;
   if (std::exchange(served_, served) != served) {
     outbid_since_.reset();
     asks_now_ |= !served;
   }
+  const auto offer_of = [&](std::uint32_t controller) {
+    const Line& line = lines_[controller];
+    if (controller == own_) return line.offer(kTolerated);
+    return shuns(line, now) ? Offer::none : line.offer(served && now < rebalances_at() ? kDirect : kPrompt);
+  };
+  const std::uint32_t best = *std::ranges::max_element(preference_, {}, offer_of);
   leaving_ = false;
   if (best == own_ || offer_of(best) == Offer::none) return outbid_since_.reset();
   if (!outbid_since_) outbid_since_ = now;
   // When the leader has stalled, it is the first to offer service again. The followers' offers come a heartbeat later.
   const Duration for_followers = offer_of(best) == Offer::leader ? timers::kHeartbeatEvery * 3 / 2 : Duration::zero();
-  const HostTime due = *outbid_since_ + (served ? stretched(timers::kRebalanceAfter) : for_followers);
+  const HostTime due = served ? rebalances_at() : *outbid_since_ + for_followers;
   leaving_ = own_ && now >= due;
   // A keep-alive with the warning leaves first.
   if (now < due + (own_ ? 2 * Duration(settings_.tick_us) : Duration::zero())) return;

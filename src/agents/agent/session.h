@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agent/agent.h"
+#include "agent/promptness.h"
 #include "base/clocks.h"
 
 namespace hollowmere::agent {
@@ -26,7 +27,7 @@ class Session {
   // Its controller answers, and has a current ledger.
   [[nodiscard]] bool is_served() const { return served_ && !cut_; }
   // That controller has also answered its last heartbeat.
-  [[nodiscard]] bool is_answered() const { return is_served() && own_ && !lines_[*own_].asked; }
+  [[nodiscard]] bool is_answered() const { return is_served() && own_ && !lines_[*own_].promptness.owes_answer(); }
   // When it turned to that controller, whose Welcome cannot be older.
   [[nodiscard]] HostTime chosen_at() const { return chosen_at_; }
   // Of the plant time that it goes by (protocol::Clock).
@@ -40,7 +41,7 @@ class Session {
   // Every message from a controller comes here first. Returns whether the agent should act on it, which leaves out
   // all but a rejection, a testimony and a question about misses from the other controllers. Throws DecodeError if it
   // is out of order.
-  bool accept(std::uint32_t controller, const protocol::ToAgent& message);
+  bool accept(std::uint32_t controller, const protocol::ToAgent& message, HostTime now);
   // The connection has closed, or must.
   void failed(std::uint32_t controller, HostTime now);
   // The controller's host has taken in all that was sent. So the connection works, even if the process is paused.
@@ -82,11 +83,11 @@ class Session {
     std::uint64_t era = 0;                // in its last Ack with a clock
     int missed = 0;                       // heartbeats since then
     int unconfirmed = 0;                  // those of them that its host may not have got
-    bool asked = false;                   // and it has yet to answer
     int waits_in_vain = 0;                // tries in a row that stood in line for a handshake, and were not let in
     HostTime closed_at = kLongAgo;
     bool has_word = false;  // it has been sent the present `word_` in full
     HostTime opened_at = kLongAgo;
+    Promptness promptness;
     std::string outgoing;
 
     // None, if it has missed more than so many heartbeats.
@@ -95,7 +96,10 @@ class Session {
 
   [[nodiscard]] protocol::Offer own_offer(int most_missed) const;
   // `preferred` says that it comes before its own in this agent's order.
-  [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred) const;
+  [[nodiscard]] bool is_worth_asking(const Line& line, bool preferred, HostTime now) const;
+  [[nodiscard]] bool shuns(const Line& line, HostTime now) const;
+  // When it leaves a controller that serves it, for a better one.
+  [[nodiscard]] HostTime rebalances_at() const;
   [[nodiscard]] Duration stretched(Duration duration) const;
   [[nodiscard]] bool gives_head_start(HostTime now) const;
   [[nodiscard]] Duration pause_before_dial(const Line& line) const;
@@ -122,6 +126,7 @@ class Session {
   bool leaving_ = false;                  // it subscribes elsewhere within two ticks
   bool served_ = false;                   // its own controller's offer stood at the last poll
   std::optional<HostTime> outbid_since_;  // another has had a better one since then
+  HostTime served_at_ = kLongAgo;
   HostTime chosen_at_ = kLongAgo;
   HostTime next_beat_ = kLongAgo;
   HostTime next_news_ = kLongAgo;  // when a heartbeat is due out of turn

@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "base/check.h"
 #include "net/greeting.h"
@@ -78,18 +79,30 @@ std::optional<Postcard> PostcardSeal::open(Postcard::Packet& packet, std::size_t
                   std::string_view(reinterpret_cast<const char*>(&packet[kFrameAt]), length - kFrameAt - kTagBytes)};
 }
 
-std::optional<std::uint64_t> PostcardTrust::next(std::int64_t now_us) {
-  if (sent_ - answered_ >= 2 * kEnough && now_us - sent_at_us_ < kTryAgainAfterUs) return std::nullopt;
-  sent_at_us_ = now_us;
-  return ++sent_;
+bool PostcardTrust::holds(std::int64_t now_us) const {
+  constexpr int kTries = 2;
+  return answered_ != 0 && now_us - waits_since_us_.value_or(now_us) < kTries * patience_us_;
+}
+
+bool PostcardTrust::is_worth_a_try(std::int64_t now_us) const {
+  constexpr std::int64_t kLongestPauseUs = 5'000'000;
+  return !waits_since_us_ || now_us - sent_at_us_ >= std::min(sent_at_us_ - *waits_since_us_, kLongestPauseUs);
+}
+
+std::uint64_t PostcardTrust::next(std::int64_t now_us) {
+  sent_at_us_ = std::max(now_us, sent_at_us_ + 1);  // no number may be sealed twice
+  if (!waits_since_us_) waits_since_us_ = sent_at_us_;
+  return sent_at_us_ - began_us_;
 }
 
 bool PostcardTrust::note_reply(std::uint64_t number, std::int64_t now_us) {
-  if (number <= answered_ || number > sent_) return false;
-  in_a_row_ = number == answered_ + 1 ? in_a_row_ + 1 : 1;
+  constexpr std::int64_t kMostPatienceUs = 1'000'000;
+  if (number <= answered_ || std::cmp_greater(number, sent_at_us_ - began_us_)) return false;
   answered_ = number;
-  was_prompt_ = !is_overdue(now_us);
-  return number == sent_;
+  waits_since_us_.reset();
+  const std::int64_t took_us = now_us - began_us_ - static_cast<std::int64_t>(number);
+  patience_us_ = std::clamp(std::max(2 * took_us, patience_us_ * 3 / 4), kLeastPatienceUs, kMostPatienceUs);
+  return true;
 }
 
 }  // namespace hollowmere::net

@@ -19,7 +19,7 @@ struct Postcard {
   static constexpr std::size_t kLongestFrame = 96;
   using Packet = std::array<unsigned char, 160>;
 
-  std::uint64_t number = 0;  // from 1; a reply has that of its question
+  std::uint64_t number = 0;  // rises; a reply has that of its question
   std::uint32_t frames_before = 0;
   bool is_taken = false;   // in a reply: the question has counted
   std::string_view frame;  // an empty question only tests the way
@@ -50,28 +50,30 @@ class PostcardSeal {
   bool is_dialer_;
 };
 
-// The dialer's view of the way that its postcards take. A firewall may drop them all, and the stream mends a loss
-// sooner. So frames go by postcard only while the last few have all had a reply, and the very last in good time.
+// The dialer's view of the way that its postcards take. A firewall may drop them all, so frames go by postcard only
+// while replies come. Those may be late: the stream takes the same way, and would only put more packets on it.
 class PostcardTrust {
  public:
-  static constexpr std::int64_t kPatienceUs = 30'000;
+  explicit PostcardTrust(std::int64_t now_us) : began_us_(now_us - 1) {}
 
-  [[nodiscard]] bool holds() const { return in_a_row_ >= kEnough && answered_ == sent_ && was_prompt_; }
-  // The number of the next postcard. Mostly nothing while none gets through.
-  [[nodiscard]] std::optional<std::uint64_t> next(std::int64_t now_us);
-  // Returns whether that is the first reply to the last postcard.
+  [[nodiscard]] bool holds(std::int64_t now_us) const;
+  // Whether to send an empty one although it does not hold. Ever more seldom, while none gets through.
+  [[nodiscard]] bool is_worth_a_try(std::int64_t now_us) const;
+  // The number of the next postcard. It is the time, so each reply tells how long the way takes.
+  [[nodiscard]] std::uint64_t next(std::int64_t now_us);
+  // Returns whether that is newer than all other replies.
   bool note_reply(std::uint64_t number, std::int64_t now_us);
-  [[nodiscard]] bool is_overdue(std::int64_t now_us) const { return now_us - sent_at_us_ >= kPatienceUs; }
+  // The last postcard, if it has had no reply.
+  [[nodiscard]] bool is_overdue(std::int64_t now_us) const { return now_us - sent_at_us_ >= patience_us_; }
 
  private:
-  static constexpr std::uint64_t kEnough = 8;
-  static constexpr std::int64_t kTryAgainAfterUs = 5'000'000;
+  static constexpr std::int64_t kLeastPatienceUs = 30'000;
 
-  std::uint64_t sent_ = 0;
+  std::int64_t began_us_;
+  std::int64_t sent_at_us_ = began_us_;
   std::uint64_t answered_ = 0;
-  std::uint64_t in_a_row_ = 0;
-  std::int64_t sent_at_us_ = 0;
-  bool was_prompt_ = false;
+  std::optional<std::int64_t> waits_since_us_;  // the first postcard after the last reply
+  std::int64_t patience_us_ = kLeastPatienceUs;
 };
 
 }  // namespace hollowmere::net

@@ -338,12 +338,17 @@ void TcpConnection::take_frame(std::string_view part, bool is_last) {
 void TcpConnection::send(std::string_view frame) { queue(frame, 0); }
 
 void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
-  ask_on_stream();  // or this would overtake it
   if (state_ == State::closed || muted_) return;
   // The length of one frame says nothing about how fast the far end reads.
   if (frame.size() > limits_.frame_bytes && queued_in_parts_ + writing_in_parts_ == 0) queued_in_parts_ = frame.size();
   if (queued_.size() + writing_.size() + frame.size() > limits_.queue_bytes + queued_in_parts_ + writing_in_parts_)
     return fail("it takes data too slowly");
+  if (asker_ && !asker_->unanswered.empty()) append(std::exchange(asker_->unanswered, {}), 0);  // or this overtakes it
+  append(frame, flag);
+  write_queued();
+}
+
+void TcpConnection::append(std::string_view frame, std::uint32_t flag) {
   do {
     const std::string_view part = frame.substr(0, limits_.frame_bytes);
     frame.remove_prefix(part.size());
@@ -353,7 +358,6 @@ void TcpConnection::queue(std::string_view frame, std::uint32_t flag) {
     queued_.append(reinterpret_cast<const char*>(length.data()), length.size()).append(part);
     ++frames_sent_;
   } while (!frame.empty());
-  write_queued();
 }
 
 // The first frame leaves at once, and those that follow it in the same turn of the loop share a write.

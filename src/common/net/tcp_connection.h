@@ -50,7 +50,8 @@ class TcpConnection final : public Connection,
   struct Asker {
     boost::asio::ip::udp::socket socket;
     PostcardTrust trust;
-    std::string unanswered;  // the frame of the last one, until it has had a reply or is on the stream
+    std::string unanswered;      // the last question, until it has had a reply or is on the stream
+    std::uint64_t asked_in = 0;  // the first postcard that had it
     Postcard::Packet packet{};
   };
 
@@ -71,6 +72,7 @@ class TcpConnection final : public Connection,
   void review_regularly();
   void take_revocations(std::string_view keys);
   void queue(std::string_view frame, std::uint32_t flag);
+  void append(std::string_view frame, std::uint32_t flag);
 
   void read_frames();
   void deliver();
@@ -83,6 +85,7 @@ class TcpConnection final : public Connection,
 
   void begin_postcards();
   void end_postcards();
+  std::uint64_t post_question(Micros now);
   void ask_on_stream();
   void read_replies();
   void take_reply(const Postcard& reply);

@@ -27,31 +27,39 @@ void TcpConnection::end_postcards() {
 void TcpConnection::ask(std::string_view frame) {
   if (!seal_ || !dialer_ || state_ != State::open || muted_ || frame.size() > Postcard::kLongestFrame)
     return send(frame);
-  // If the socket cannot be made, no postcard gets a reply.
-  error_code error;
+  const Micros now = monotonic_now();
   if (!asker_) {
-    asker_ = std::make_unique<Asker>(udp::socket(socket_.get_executor()));
+    // If the socket cannot be made, no postcard gets a reply.
+    error_code error;
+    asker_ = std::make_unique<Asker>(udp::socket(socket_.get_executor()), PostcardTrust(now));
     const auto far = socket_.remote_endpoint(error);
     if (!error) asker_->socket.connect({far.address(), far.port()}, error);
     if (!error) asker_->socket.non_blocking(true, error);
     error ? void(asker_->socket.close(error)) : read_replies();
   }
-  const bool is_trusted = asker_->trust.holds();
-  is_trusted ? void(asker_->unanswered = frame) : send(frame);
-  const std::optional<std::uint64_t> number = asker_->trust.next(monotonic_now());
-  if (!number) return;
-  Postcard::Packet packet;
-  const std::size_t length = seal_->seal({*number, frames_sent_, false, asker_->unanswered}, packet);
-  asker_->socket.send(boost::asio::buffer(packet, length), 0, error);
+  asker_->unanswered = frame;
+  asker_->asked_in = post_question(now);
 }
 
 void TcpConnection::ask_again_if_overdue(Micros now) {
-  if (asker_ && asker_->trust.is_overdue(now)) ask_on_stream();
+  if (asker_ && !asker_->unanswered.empty() && asker_->trust.is_overdue(now)) post_question(now);
 }
 
-void TcpConnection::ask_on_stream() {
-  if (asker_ && !asker_->unanswered.empty()) send(std::exchange(asker_->unanswered, {}));
+// Returns the postcard's number, if there is one.
+std::uint64_t TcpConnection::post_question(Micros now) {
+  if (!asker_->trust.holds(now)) {
+    ask_on_stream();
+    if (!asker_->trust.is_worth_a_try(now)) return 0;
+  }
+  const std::uint64_t number = asker_->trust.next(now);
+  Postcard::Packet packet;
+  const std::size_t length = seal_->seal({number, frames_sent_, false, asker_->unanswered}, packet);
+  error_code lost;
+  asker_->socket.send(boost::asio::buffer(packet, length), 0, lost);
+  return number;
 }
+
+void TcpConnection::ask_on_stream() { send(std::exchange(asker_->unanswered, {})); }
 
 void TcpConnection::read_replies() {
   auto take = [this, self = shared_from_this()](const error_code& error, std::size_t length) {
@@ -63,10 +71,11 @@ void TcpConnection::read_replies() {
 }
 
 void TcpConnection::take_reply(const Postcard& reply) {
-  if (!asker_->trust.note_reply(reply.number, monotonic_now()) || asker_->unanswered.empty()) return;
-  if (!reply.is_taken || (!reply.frame.empty() && !is_next(reply))) return ask_on_stream();
-  asker_->unanswered.clear();
-  if (!reply.frame.empty() && handlers_.on_frame) handlers_.on_frame(reply.frame);
+  if (!asker_->trust.note_reply(reply.number, monotonic_now())) return;
+  const bool counts = reply.is_taken && (reply.frame.empty() || is_next(reply));
+  if (reply.number >= asker_->asked_in && !asker_->unanswered.empty())
+    counts ? asker_->unanswered.clear() : ask_on_stream();
+  if (counts && !reply.frame.empty() && handlers_.on_frame) handlers_.on_frame(reply.frame);
 }
 
 bool TcpConnection::is_next(const Postcard& postcard) {
