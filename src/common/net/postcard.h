@@ -6,6 +6,7 @@
 //
 // Each says how many frames its sender has put on the stream, and counts only if just so many have been read.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -63,11 +64,16 @@ class PostcardTrust {
   [[nodiscard]] std::uint64_t next(std::int64_t now_us);
   // Returns whether that is newer than all other replies.
   bool note_reply(std::uint64_t number, std::int64_t now_us);
-  // The last postcard, if it has had no reply.
+  // These two are for a last postcard that has had no reply. On a way so slow that the next question comes before it,
+  // every other one is left out, which lets the queue drain.
+  [[nodiscard]] bool is_too_soon(std::int64_t now_us) const {
+    return now_us - sent_at_us_ < std::min(patience_us_, kLongestRestUs);
+  }
   [[nodiscard]] bool is_overdue(std::int64_t now_us) const { return now_us - sent_at_us_ >= patience_us_; }
 
  private:
   static constexpr std::int64_t kLeastPatienceUs = 30'000;
+  static constexpr std::int64_t kLongestRestUs = 150'000;
 
   std::int64_t began_us_;
   std::int64_t sent_at_us_ = began_us_;

@@ -37,6 +37,7 @@ void TcpConnection::ask(std::string_view frame) {
     if (!error) asker_->socket.non_blocking(true, error);
     error ? void(asker_->socket.close(error)) : read_replies();
   }
+  if (!asker_->unanswered.empty() && asker_->trust.is_too_soon(now)) return;
   asker_->unanswered = frame;
   asker_->asked_in = post_question(now);
 }
