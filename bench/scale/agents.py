@@ -385,7 +385,8 @@ def main() -> None:
         for name, *arguments in calls:
             result = getattr(steps, name)(*arguments)
             line = {"step": ":".join([name, *arguments]), "agents": site.swarm.size, **result,
-                    "rig": site.swarm.take_lateness(), "host_load": round(os.getloadavg()[0])}
+                    "closed": site.swarm.take_failures(), "rig": site.swarm.take_lateness(),
+                    "host_load": round(os.getloadavg()[0])}
             if result:
                 print(json.dumps(line, separators=(",", ":")), flush=True)
     finally:

@@ -4,7 +4,8 @@
 //
 //   swarm full|light AGENTS STATE CONTROLLERS PROCESSES TRAFFIC SECONDS
 //
-// The file AGENTS has a line "credentials node,node,..." for each. STATE holds the rows of swarm_memory.h.
+// The file AGENTS has a line "credentials node,node,..." for each. STATE holds the rows of swarm_memory.h. Each
+// connection that fails leaves a line with its reason.
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -195,7 +196,11 @@ class Process {
     net::Handlers handlers{
         .on_open = [&member, controller] { member.row.connections |= 1 << controller; },
         .on_frame = [this, &member, controller](std::string_view frame) { hear(member, controller, frame); },
-        .on_close = [this, &member, controller](const std::string&) { hear(member, controller, std::nullopt); },
+        .on_close =
+            [this, &member, controller](const std::string& why) {
+              fmt::print(stderr, "{}\n", why);
+              hear(member, controller, std::nullopt);
+            },
         .on_progress = [&member, controller] { member.core->on_controller_progress(controller); }};
     member.connections[controller] =
         net::connect(loop_, setup_.controllers[controller], net::Channel::agent, member.credentials, net::Limits{},

@@ -3,6 +3,7 @@ from __future__ import annotations
 
 import mmap
 import subprocess
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -33,7 +34,8 @@ class Swarm:
             cells = memoryview(mmap.mmap(state.fileno(), 0)).cast("q")
         self.agent_rows, self.process_rows = cells[:CELLS_IN_A_ROW * self.size], cells[CELLS_IN_A_ROW * self.size:]
         longest_run_s = 1800
-        self.process = spawn(folder / "swarm.log", cores, Path(harness.BINARY).with_name("swarm"), kind,
+        self.log, self.log_read = folder / "swarm.log", 0
+        self.process = spawn(self.log, cores, Path(harness.BINARY).with_name("swarm"), kind,
                              folder / "agents", folder / "state", controllers, processes, traffic, longest_run_s)
 
     def pids(self) -> list[int]:
@@ -48,6 +50,12 @@ class Swarm:
             self.agent_rows[CELLS_IN_A_ROW * agent + ORDER] = order
         for row in range(0, len(self.process_rows), CELLS_IN_A_ROW):
             self.process_rows[row + ORDERS] += 1
+
+    def take_failures(self) -> Json:
+        """Why connections have failed since the last call."""
+        lines = self.log.read_text().splitlines()
+        first, self.log_read = self.log_read, len(lines)
+        return dict(Counter(lines[first:]).most_common(5))
 
     def take_lateness(self) -> Json:
         """Of the agents' polls since the last call. If the rig is late, its figures say little about the product."""
