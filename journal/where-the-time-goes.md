@@ -544,3 +544,8 @@ The agent [times itself](small-frames.md#the-timing) once. In six more starts it
 So this machine is slower, and the timing overstates by how much. One of those six starts ran for 1 s at 122 µs a frame, and had only 42% on time. We traced neither.
 
 [Beside the batcher](../docs/figures.md#beside-a-plain-batcher), the medians are as on the busy machine. One of two seeds missed 26 frames with 35 cameras and 32 with 36, where the batcher missed none with 38. The trial beside a slow model did not finish within our limit.
+
+## The campus on separate machines, again
+
+**The questions, written before the run.** How many packets a second can one of these machines take, and is a full tunnel a delay or a loss? What do 3,140 agents send as they collapse, and why does each leave its controller?
+On the hosted campus, where do a load, a slow change and a lost room wait, and what pauses would `measure-host` have a user declare? One machine has no such network, and a smaller plant does not fill it.

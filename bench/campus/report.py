@@ -37,10 +37,15 @@ def usage(machine: Json, begin: float, end: float) -> Json:
     first = min(max(bisect_left(times, begin) - 1, 0), len(rows) - 2)
     before, after = rows[first], rows[max(first + 1, min(bisect_left(times, end), len(rows) - 1))]
     seconds = after["at"] - before["at"]
-    threads = {name: (ms - before["threads"].get(name, 0)) / 1e3 / seconds for name, ms in after["threads"].items()}
+
+    def rates(key: str, unit: float) -> dict[str, float]:
+        return {name: (count - before[key].get(name, 0)) * unit / seconds for name, count in after[key].items()}
+
+    threads = rates("threads", 1e-3)
     busy = sum(share_of(column, before, after) for column in (0, 1, 2, 5, 6))
     stalls = [[ms for at, ms in core if begin <= at < end] for core in machine["stalls"]]
-    return {"busy": busy, "stolen": share_of(7, before, after),
+    return {"busy": busy, "stolen": share_of(7, before, after), "waited": rates("waited", 1e-3),
+            "network": rates("network", 1),
             "threads": threads | {"not ours": max(0, busy * machine["cores"] - sum(threads.values()))},
             "mbit": (after["bytes"] - before["bytes"]) * 8e-6 / seconds,
             "packets": (after["packets"] - before["packets"]) / seconds,
@@ -76,6 +81,8 @@ class Phase:
                 continue
             print(f"    controller {machine['index']}: {used['busy']:.0%} busy, {used['stolen']:.0%} stolen, disk",
                   f"{used['disk']:.0%}, {used['mbit']:.0f} Mbit/s; cores:", most(used["threads"], 7, ".2f"))
+            print("      waiting for a core:", most(used["waited"], 3, ".2f") + "; a second:",
+                  most(used["network"], 6, ".0f"))
         forms = {"busy": ".0%", "stolen": ".0%", "stalled": ".1%", "longest stall": "", "mbit": ".0f", "packets": ".0f"}
         print("    agents' machines:", "; ".join(f"{key} {spread((used[key] for used in agents), form)}"
                                                  for key, form in forms.items()))
