@@ -27,11 +27,14 @@ class Counting : public LedgerTest {
     const auto send_to_all = [=](const Message& message) {
       for (const std::uint32_t step : {1, 2}) send((member + step) % 3, message);
     };
-    controllers[member].emplace(
-        member, 3,
-        Collector::Links{send, send_to_all, [](auto&) {}, [this](NodeIndex) { return absent_at; },
-                         [this] { return awaits_agents; }},
-        std::move(disk));
+    const auto ask_agents = [this](const protocol::AskTallies& ask, const Awaited& awaited) {
+      query = ask.query;
+      questions.push_back(awaited);
+    };
+    controllers[member].emplace(member, 3,
+                                Collector::Links{send, send_to_all, ask_agents, [this](NodeIndex) { return absent_at; },
+                                                 [this] { return awaits_agents; }},
+                                std::move(disk));
     controllers[member]->on_snapshot(ledger.tables());
   }
 
@@ -78,6 +81,8 @@ class Counting : public LedgerTest {
   std::array<Checkpoint, 3> disks;
   std::optional<PlantTime> absent_at = plant_time(kNever);
   bool awaits_agents = false;
+  std::vector<Awaited> questions;  // for agents, at all controllers
+  std::uint64_t query = 0;         // of the last
 
  private:
   std::deque<std::tuple<std::uint32_t, std::uint32_t, Message>> mail_;
@@ -229,6 +234,19 @@ TEST_F(Counting, AReadWaitsForAgentsThatAreWaitingToBeHeard) {
   awaits_agents = false;
   wait(3 * kSecond);
   EXPECT_TRUE(answered);
+}
+
+TEST_F(Counting, AReadAsksAgainOnlyForThoseThatHaveNotAnswered) {
+  apply({Register{{kSwitch}, "here"}});
+  apply({Register{{kEdgeA}, "there"}});
+  controllers[0]->read(false, [](const Counts&) {});
+  poll();
+  EXPECT_EQ(std::exchange(questions, {}), std::vector<Awaited>(3));
+  controllers[1]->on_tallies(7, {kSwitch}, {.query = query, .at_us = now()}, now());
+  deliver();
+  pass(600 * kMillisecond);
+  poll();
+  EXPECT_EQ(questions, std::vector<Awaited>(3, std::vector{kEdgeA}));
 }
 
 TEST_F(Counting, ASinkThatOnlyLacksAControllerLosesNothing) {

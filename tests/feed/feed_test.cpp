@@ -82,8 +82,7 @@ class Feeds : public ::testing::Test, ledger::CommandLog {
   std::vector<std::string> second_agents;
   Feed feed{*this,
             counts,
-            {[this](std::uint64_t, const Heartbeat& heartbeat) { heard = heartbeat.links.nodes; },
-             {},
+            {[this](std::uint64_t, const Heartbeat& heartbeat) { heard = heartbeat.links.nodes; }, [](auto&&...) {},
              [this](const Grant& /*grant*/) { return is_doubted; },
              [this](NodeIndex, const Hello& hello) {
                return hello.address == "here" || hello.address.empty() ? rival_word : std::nullopt;
@@ -98,6 +97,23 @@ TEST_F(Feeds, AnAgentOfAnEarlierFeatureVersionIsRejected) {
   say(Heartbeat{});
   feed.on_frame(2, encode(ToController(Hello{.nodes = {"edge-a"}, .address = "there"})));
   EXPECT_EQ(told<Rejected>(), 1);
+}
+
+TEST_F(Feeds, AnAgentThatOwesItsTalliesIsAskedOnlyByANewReader) {
+  say(Subscribe{1});
+  const auto is_asked = [&](std::uint64_t query, const delivery::Awaited& awaited) {
+    feed.ask_tallies({query}, awaited);
+    return told<AskTallies>() == 1;
+  };
+  EXPECT_TRUE(is_asked(0, {}));
+  EXPECT_FALSE(is_asked(0, {}));
+  EXPECT_TRUE(is_asked(8, {}));
+  EXPECT_FALSE(is_asked(8, std::vector{kSwitch}));
+  say(Tallies{8});
+  EXPECT_FALSE(is_asked(8, std::vector{kEdgeA}));
+  EXPECT_TRUE(is_asked(8, std::vector{kSwitch}));
+  say(Subscribe{2});
+  EXPECT_TRUE(is_asked(8, std::vector{kSwitch}));
 }
 
 TEST_F(Feeds, AnAgentHoldsTheNextVersionBackUntilItSaysSoOrHasFailed) {

@@ -16,8 +16,9 @@ namespace {
 constexpr std::uint64_t kQueryStep = 8;
 constexpr Micros kRoundEvery = 500 * kMillisecond;
 constexpr Micros kLongestRound = 2 * kSecond;
-// The more rows there are, the rarer the rounds, so that they stay a small share of the work.
+// The more rows or agents there are, the rarer the rounds, so that they stay a small share of the work.
 constexpr Micros kPausePerRow = 200;
+constexpr Micros kPausePerAgent = 500;
 // The disk gets the counts that no client has seen less often. They are lost only if their agent and all controllers
 // die together.
 constexpr int kRoundsInACheckpoint = 20;
@@ -73,7 +74,7 @@ void Collector::on_message(std::uint32_t from, const Message& message, const led
     links_.send(from, Pulled{pull.query, store_.records_other_than(pull.digests),
                              pull.ask_agents ? store_.digests() : std::vector<Digest>()});
     const Micros known_us = std::max(tables.time_us, tables.revision >= pull.revision ? pull.time_us : 0);
-    if (pull.ask_agents) links_.ask_agents({pull.query, known_us, plant_us_});
+    if (pull.ask_agents) links_.ask_agents({pull.query, known_us, plant_us_}, pull.awaited);
   };
   const auto adopt = [&](const Pulled& pulled) {
     for (const SinkRecord& record : pulled.records) store_.merge(record);
@@ -129,7 +130,9 @@ void Collector::end_round(const ledger::Tables& tables, Micros now) {
   for (const Done& done : std::exchange(readers_, {})) done(*round_->result);
   round_.reset();
   // Each controller has its own pace. Rounds that come together fetch the same counts from every side.
-  next_round_ = now + pause_for(store_.live_rows()) * (2 * members_ + self_) / (2 * members_);
+  const Micros pause =
+      std::max(pause_for(store_.live_rows()), static_cast<Micros>(store_.live_processes()) * kPausePerAgent);
+  next_round_ = now + pause * (2 * members_ + self_) / (2 * members_);
   if (!next_readers_.empty()) start_round(tables, now);
 }
 
@@ -141,14 +144,14 @@ void Collector::start_round(const ledger::Tables& tables, Micros now) {
   for (NodeIndex node = 0; !readers_.empty() && node < tables.addresses.size(); ++node) {
     if (!tables.addresses[node].empty()) round_->awaited.insert(node);
   }
-  ask(tables, now);
+  ask(tables, now, std::nullopt);
 }
 
-void Collector::ask(const ledger::Tables& tables, Micros now) {
+void Collector::ask(const ledger::Tables& tables, Micros now, const Awaited& awaited) {
   round_->asked = now;
   const bool has_readers = !readers_.empty();
-  links_.send_to_all(Pull{round_->query, store_.digests(), has_readers, tables.revision, tables.time_us});
-  links_.ask_agents({has_readers ? round_->query : 0, tables.time_us, plant_us_});
+  links_.send_to_all(Pull{round_->query, store_.digests(), has_readers, tables.revision, tables.time_us, awaited});
+  links_.ask_agents({has_readers ? round_->query : 0, tables.time_us, plant_us_}, awaited);
 }
 
 bool Collector::is_complete(const ledger::Tables& tables) const {
@@ -169,7 +172,9 @@ bool Collector::advance_round(const ledger::Tables& tables, Micros now) {
   // After a restart, only the agents know all that has been shown.
   if (!round_->result && !round_->awaited.empty() && links_.awaits_agents()) round_->started = now;
   if (!is_complete(tables) && now - round_->started < kLongestRound) {
-    if (now - round_->asked > kRoundEvery) ask(tables, now);  // an agent may have changed its controller
+    // An agent may have changed its controller.
+    if (now - round_->asked > kRoundEvery)
+      ask(tables, now, std::vector(round_->awaited.begin(), round_->awaited.end()));
     return false;
   }
   if (round_->result) return true;

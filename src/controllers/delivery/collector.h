@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -26,7 +27,7 @@ class Collector {
     std::function<void(std::uint32_t member, Message)> send;
     std::function<void(Message)> send_to_all;
     // This controller's agents. For query 0, those with devices are enough.
-    std::function<void(const protocol::AskTallies&)> ask_agents;
+    std::function<void(const protocol::AskTallies&, const Awaited&)> ask_agents;
     Store::AbsentAt absent_at;
     // Agents may be waiting to be heard by this controller.
     std::function<bool()> awaits_agents;
@@ -70,7 +71,7 @@ class Collector {
     bool to_disk = false;
     std::map<std::uint32_t, std::vector<Digest>> pulled;  // by the controllers that have answered
     absl::flat_hash_set<std::uint64_t> agents;            // that have answered
-    absl::flat_hash_set<NodeIndex> awaited;               // whose agents have yet to
+    std::set<NodeIndex> awaited;                          // whose agents have yet to
     std::optional<Counts> result;
     absl::flat_hash_set<std::uint32_t> pushed;  // the controllers that have it
   };
@@ -84,7 +85,7 @@ class Collector {
   void take(const Tally& tally);
   void end_round(const ledger::Tables& tables, Micros now);
   void start_round(const ledger::Tables& tables, Micros now);
-  void ask(const ledger::Tables& tables, Micros now);
+  void ask(const ledger::Tables& tables, Micros now, const Awaited& awaited);
   void push(std::uint32_t to);
   void keep_for(std::uint32_t member, std::uint64_t query, bool to_disk);
   void confirm(std::uint32_t member, std::uint64_t query);

@@ -3,6 +3,7 @@
 // What controllers say to each other about delivery counts. Any of it may be lost, repeated or late.
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -18,6 +19,9 @@ struct Digest {
   TAGS(boot = 1, checksum = 2);
 };
 
+// When a question is repeated: the nodes whose agents have yet to answer, ascending.
+using Awaited = std::optional<std::vector<NodeIndex>>;
+
 // Asks for the records that differ from the sender's.
 struct Pull {
   std::uint64_t query = 0;
@@ -25,7 +29,8 @@ struct Pull {
   bool ask_agents = false;      // a client is waiting
   Revision revision = 0;        // the sender's, which was still the latest at `time_us`
   Micros time_us = 0;
-  TAGS(query = 1, digests = 2, ask_agents = 3, revision = 4, time_us = 5);
+  Awaited awaited;
+  TAGS(query = 1, digests = 2, ask_agents = 3, revision = 4, time_us = 5, awaited = 6);
 };
 
 struct Pulled {

@@ -313,6 +313,10 @@ std::size_t Store::rows() const {
   return rows;
 }
 
+std::size_t Store::live_processes() const {
+  return std::ranges::count_if(entries_, [](const auto& each) { return each.second.replaced_us == kNever; });
+}
+
 Micros Store::informed_until(std::uint64_t boot) const {
   const auto found = entries_.find(boot);
   return found == entries_.end() ? -kNever : found->second.record.counted_us - kMostLag;

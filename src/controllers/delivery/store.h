@@ -48,6 +48,7 @@ class Store {
   // Of the processes that have not been replaced, and of all.
   [[nodiscard]] std::size_t live_rows() const;
   [[nodiscard]] std::size_t rows() const;
+  [[nodiscard]] std::size_t live_processes() const;
 
   // The process has heard of every duty that ended before then.
   [[nodiscard]] Micros informed_until(std::uint64_t boot) const;

@@ -81,6 +81,7 @@ void Feed::on_frame(SessionId id, std::string_view bytes, ledger::ShortKey key) 
                             if (found->second.fed) vacating_.note(found->second.hosted, answer);
                           },
                           [&](protocol::Tallies& tallies) {
+                            found->second.owes_tallies = false;
                             listeners_.tallies(found->second.hello.boot, found->second.named, std::move(tallies));
                           },
                           [&](protocol::Misses& misses) {
@@ -586,9 +587,13 @@ void Feed::follow_plant(const ledger::Tables& tables, bool renews_tables, const 
   next_join_ = kLongAgo;
 }
 
-void Feed::ask_tallies(const protocol::AskTallies& ask) {
+void Feed::ask_tallies(const protocol::AskTallies& ask, const delivery::Awaited& awaited) {
+  const auto is_awaited = [&](NodeIndex node) { return std::ranges::binary_search(*awaited, node); };
   for (auto& [id, session] : sessions_) {
-    if (session.fed && (ask.query != 0 || has_devices(session))) tell(session, ask);
+    if (!session.fed || (session.owes_tallies && (awaited || ask.query == 0))) continue;
+    if (awaited ? std::ranges::none_of(session.named, is_awaited) : ask.query == 0 && !has_devices(session)) continue;
+    session.owes_tallies = true;
+    tell(session, ask);
   }
 }
 
@@ -636,6 +641,7 @@ void Feed::close(SessionId id) {
 void Feed::stop_feeding(Session& session) {
   if (!std::exchange(session.fed, false)) return;
   for (const NodeIndex node : session.hosted) owners_[node] = nullptr;
+  session.owes_tallies = false;
   session.place_for_slice.reset();
   --subscribers_;
   orders_.emplace_back(order::Detach{session.id});

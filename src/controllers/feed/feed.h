@@ -66,8 +66,8 @@ class Feed {
   // Those whose slice has changed get the new one, and those who have other nodes now get a new table too.
   // A change that only adds leaves alone all that it does not concern.
   void on_new_plant(const ledger::Tables& tables, const PlantChange* change = nullptr);
-  // Query 0 goes only to agents that have devices.
-  void ask_tallies(const protocol::AskTallies& ask);
+  // Query 0 goes only to agents that have devices. Neither it nor a repeat goes to one that still owes an answer.
+  void ask_tallies(const protocol::AskTallies& ask, const delivery::Awaited& awaited = {});
   // Asks each registered agent that is connected here, whichever controller feeds it. Returns their addresses.
   std::vector<std::string> ask_misses(const protocol::AskMisses& ask, const ledger::Tables& tables);
 
@@ -94,8 +94,9 @@ class Feed {
     std::vector<NodeIndex> named;   // those of the Hello that the plant has, ascending
     std::vector<NodeIndex> hosted;  // and their devices
     std::optional<protocol::Subscribe> subscription;
-    bool confirmed = false;        // this ledger has all that was committed before the subscription, and its address
-    bool fed = false;              // it has its table, and gets every change
+    bool confirmed = false;  // this ledger has all that was committed before the subscription, and its address
+    bool fed = false;        // it has its table, and gets every change
+    bool owes_tallies = false;
     bool follows_restore = false;  // it has taken a node's address from a backup's, and has had no Welcome since
     std::optional<Place> place_for_slice;  // that has yet to be ordered
     std::optional<PlantTime> waits_since;  // for a rival to fall silent
