@@ -125,6 +125,19 @@ def check_ledgers(layout: Layout, path: Path) -> Json:
             "verify": (verified.returncode, (verified.stdout + verified.stderr)[-600:].decode())}
 
 
+def replay(layout: Layout, phase: str, start: float, until: float) -> str:
+    sleep_until(start if phase == "load" else 0)  # it loads at once, and waits for `--start` with the rest
+    try:
+        done = subprocess.run(
+            [layout.binary, "replay", layout.folder / f"{phase}.jsonl", "--start", str(int(start)), "-o", "json",
+             "--credentials", layout.credentials("client"), *["--no-events"] * (phase == "changes"), "--endpoints",
+             ",".join(f"https://{host}:{API_PORT}" for host in layout.controllers)],
+            capture_output=True, text=True, timeout=until - time.time() + 15)
+        return done.stdout + done.stderr[-2000:]
+    except subprocess.TimeoutExpired:
+        return "replay had not ended"
+
+
 def record(layout: Layout, phase: str, start: float, until: float, results: Path, work: Path) -> None:
     first = {"revision": 0, "chains": []} if phase == "start" else json.loads(layout.read_any("/v1/ledger", 30) or "")
     client = Client(layout, until)
@@ -134,22 +147,10 @@ def record(layout: Layout, phase: str, start: float, until: float, results: Path
     for controller in range(len(layout.controllers)):
         jobs += [partial(client.read_through_log, controller), partial(client.ask_status, controller)]
         jobs += [partial(client.follow, controller, first["revision"])] * (phase != "start")
-    threads = [threading.Thread(target=job) for job in jobs]
-    sleep_until(start - 0.5)
+    threads = [threading.Timer(start - 0.5 - time.time(), job) for job in jobs]
     for thread in threads:
         thread.start()
-    played = ""
-    if phase != "start":
-        sleep_until(start if phase == "load" else 0)  # replay loads at once
-        try:
-            done = subprocess.run(
-                [layout.binary, "replay", layout.folder / f"{phase}.jsonl", "--start", str(int(start)), "-o", "json",
-                 "--credentials", layout.credentials("client"), *["--no-events"] * (phase == "changes"), "--endpoints",
-                 ",".join(f"https://{host}:{API_PORT}" for host in layout.controllers)],
-                capture_output=True, text=True, timeout=until - time.time() + 15)
-            played = done.stdout + done.stderr[-2000:]
-        except subprocess.TimeoutExpired:
-            played = "replay had not ended"
+    played = "" if phase == "start" else replay(layout, phase, start, until)
     for thread in threads:
         thread.join()
     ledgers = check_ledgers(layout, work / "ledger.json") if phase == "changes" else None

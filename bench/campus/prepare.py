@@ -65,6 +65,18 @@ def plan_faults(plant: Json, seconds: float) -> list[Json]:
     return [fault | {"at": step * (2 + index), "for": min(FAULT_S, step / 2)} for index, fault in enumerate(faults)]
 
 
+def declare_machines(plant: Json, pauses: Path, round_trip_us: int) -> None:
+    """As the manual tells a user to. A round trip between two servers passes four of their cables."""
+    plant["jitter"] |= json.loads(pauses.read_text())["jitter"]
+    plant["clock_error_us"] = max(plant["clock_error_us"], round_trip_us)
+    servers = {node["id"]: node for node in plant["nodes"] if node["kind"] == "edge"}
+    for server in servers.values():
+        del server["jitter"], server["stall"]
+        server["pauses"] = "host"
+    for link in (link for link in plant["links"] if link["a"] in servers):
+        link["delay_us"] += round_trip_us // 4
+
+
 def prepare(options: argparse.Namespace) -> None:
     folder: Path = options.dir
     binary = folder.parent / "hollowmere"
@@ -73,6 +85,9 @@ def prepare(options: argparse.Namespace) -> None:
                     "--changes-per-second", str(options.changes_per_second),
                     *([] if options.agent_switches else ["--hosted"])], check=True)
     plant = json.loads((folder / "plant.json").read_text())
+    if options.pauses:
+        declare_machines(plant, options.pauses, options.round_trip_us)
+        (folder / "plant.json").write_text(json.dumps(plant))
     events = [json.loads(line) for line in (folder / "scenario.jsonl").read_text().splitlines()]
     (folder / "scenario.jsonl").unlink()
     roles = {} if options.agent_switches else roles_by_server(plant, attach(events, options))

@@ -9,6 +9,7 @@ from typing import Any
 from layout import Json, Layout, load
 
 LAPSE_S = 0.5
+DROUGHT_S = 20
 QUIET, STARVED = 0.02, 0.4  # shares of a second that a machine loses to other tenants
 Window = tuple[float, float]
 
@@ -109,6 +110,8 @@ class Phase:
             print(f"  {share:.0%} of {agents} agents healthy after", next((
                 round(status["at"] - self.start, 1) for status in statuses
                 if status["agents"].get("healthy", 0) >= share * agents), "never"))
+        healthy = [status["agents"].get("healthy", 0) for status in statuses]
+        print("  fewest from then on:", min(healthy[healthy.index(agents):]) if agents in healthy else "-")
 
     def print_load(self) -> None:
         reached: dict[str, dict[str, float]] = defaultdict(dict)
@@ -175,6 +178,21 @@ class Phase:
                     print(f"  {kind} frames, {'no fault' if is_calm else 'in faults'}:",
                           f"{1 - counts.total() / cycles:.4%} of {cycles} on time;", most(counts, 8))
 
+    def print_droughts(self, sinks: list[Json]) -> None:
+        """Times in which a chain that was not revoked or retired gave its sinks no result."""
+        ends = defaultdict(list)
+        for at, event in self.events:
+            if event["state"] in ("revoked", "retired"):
+                ends[event["id"]].append(at)
+        spans = defaultdict(list)
+        for row in (row for machine in sinks for row in machine["rows"] if row[1] == "span"):
+            spans[row[2]].append((int(row[5]) / 1e6, int(row[6]) / 1e6))
+        droughts = [(round(end - begin), chain) for chain, own in spans.items()
+                    for (_, begin), (end, _) in pairwise(sorted(own) + [(self.record["until"], 0)])
+                    if end - begin > DROUGHT_S and end > self.start
+                    and not any(begin - 1 < at < end for at in ends[chain])]
+        print(f"  no result for {DROUGHT_S} s: {len(droughts)} times", *sorted(droughts, reverse=True)[:6])
+
     def print_heard(self, sinks: list[Json]) -> None:
         heard: dict[int, Counter[str]] = defaultdict(Counter)
         quiet: dict[int, Counter[str]] = defaultdict(Counter)
@@ -231,6 +249,8 @@ def report(options: argparse.Namespace) -> None:
             phase.print_load()
         phase.print_noise()
         phase.print_heard(sinks)
+        if phase.faults:
+            phase.print_droughts(sinks)
         end = phase.troubled[0][0] if phase.faults else phase.record["until"]
         print("  before the first fault:" if phase.faults else "  in its last 5 s:")
         phase.print_usage(phase.start if phase.faults else end - 5, end)

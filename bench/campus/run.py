@@ -63,6 +63,8 @@ def main() -> None:
     add("--changes-per-second", type=int, default=20)
     add("--real-hz", type=float, default=12, help="a kind's real frames a second, at most, as a mean over its chains")
     add("--real-bytes", type=float, default=400_000, help="the same for its bytes a second")
+    add("--pauses", type=Path, help="declare what `measure-host --pauses SECONDS -o json` has printed on a machine")
+    add("--round-trip-us", type=int, default=0, help="with that, also declare this round trip between machines")
     add("--agent-switches", action="store_true", help="an agent on every switch, and no hosts or real frames")
     options = parser.parse_args()
     options.run(options)
