@@ -16,6 +16,7 @@ constexpr Micros kKeptPerChain = 200;
 constexpr Micros kKeptAtMost = 10 * kSecond;
 // Each controller watches, so together they ask about as often as one caller may.
 constexpr Micros kWatchPausePerChain = 3 * kKeptPerChain;
+constexpr Micros kWatchPausePerAgent = 3 * kMillisecond;
 constexpr Micros kLeastWatchPause = 2 * kSecond;
 
 // The pool stops before the context is destroyed, and then drops an answer that comes late.
@@ -112,17 +113,17 @@ std::shared_ptr<const RecentMisses> CountsCache::misses() {
   return misses_;
 }
 
-void watch_counts(const Context& context, std::size_t chains) {
-  const Micros pause = std::clamp(kWatchPausePerChain * static_cast<Micros>(chains), kLeastWatchPause, kMostWatchPause);
-  context.pool->post_after(pause, [&context, chains] {
-    ask(context, controller::ReadDelivery{}, [&context, chains](const controller::Reply& reply) {
-      if (reply.refusal) return watch_counts(context, chains);
+void watch_counts(const Context& context, Micros pause) {
+  context.pool->post_after(std::clamp(pause, kLeastWatchPause, kMostWatchPause), [&context, pause] {
+    ask(context, controller::ReadDelivery{}, [&context, pause](const controller::Reply& reply) {
+      if (reply.refusal) return watch_counts(context, pause);
       std::vector<Delivery> deliveries = deliveries_in(reply);
-      const std::size_t counted = deliveries.size();
+      const Micros next =
+          std::max(kWatchPausePerChain * std::ssize(deliveries), kWatchPausePerAgent * std::ssize(reply.tallies));
       context.counts.note(std::move(deliveries));
-      ask(context, controller::ReadCluster{}, [&context, counted](const controller::Reply& cluster) {
+      ask(context, controller::ReadCluster{}, [&context, next](const controller::Reply& cluster) {
         note_misses(context, cluster);
-        watch_counts(context, counted);
+        watch_counts(context, next);
       });
     });
   });

@@ -41,7 +41,7 @@ class CountsCache {
 
 // Reads the counts every few seconds from now on, so that a question about health never waits for an agent, and a
 // failover is measured though nobody is looking.
-void watch_counts(const Context& context, std::size_t chains = 0);
+void watch_counts(const Context& context, Micros pause = 0);
 
 // The counts may be a few seconds old on a large plant, or may be a refusal.
 void with_recent_counts(Call& call, std::function<void(Call&, const Counts&)> then);
