@@ -147,7 +147,7 @@ class Leader final : ledger::CommandLog {
     });
     fmt::print("running: {}; revoked: {}; still out: {}; lacking protection: {}\n", spread_of(running),
                spread_of(revoked), out_.size(), lacking);
-    fmt::print("revoked by priority:{}\n", by_priority);
+    fmt::print("revoked by priority:{}; with room for a whole search now: {}\n", by_priority, revoked_beside_room());
     fmt::print("{} entries with {} places, {} revisions; processor ms: controller {:.0f}, decider {:.0f}, planners{}\n",
                rounds_, places_, ledger_.tables().revision - first_revision_, own_ms_, deciding_.busy_ms(), planners);
   }
@@ -160,6 +160,16 @@ class Leader final : ledger::CommandLog {
     double loading_ms = 0;
     Core core;
   };
+
+  // Each is searched by itself, so they need not fit together.
+  [[nodiscard]] std::ptrdiff_t revoked_beside_room() const {
+    planner::Planner planner = job_pool::planner_for(ledger_.tables());
+    const planner::PlanOptions options{.alone = true, .is_out = true, .leaves_headroom = true, .explain = false};
+    return std::ranges::count_if(settled_ms_, [&](const auto& settled) {
+      const ChainPtr chain = ledger_.find(settled.first);
+      return chain->over() && std::holds_alternative<job_pool::Grants>(planner.plan(*chain->spec, options));
+    });
+  }
 
   // Since the failure.
   [[nodiscard]] Duration now() const {

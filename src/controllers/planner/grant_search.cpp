@@ -55,6 +55,7 @@ GrantSearch::GrantSearch(const PlantPtr& plant, GrantSearch* earlier)
 
 void GrantSearch::allow_effort(const Spec& spec, int searches) {
   constexpr std::int64_t kUsualHops = 12;
+  if (brief_ && brief_->is_over) return effort_.allow(-1);
   ladders_.begin_request();
   const Topology::Distances to_sink = topology_.distances_to(spec.sink);
   std::uint16_t distance = Topology::kNoWay;
@@ -73,7 +74,18 @@ bool GrantSearch::find_route(const Spec& spec, SearchFilter filter, Aim aim, boo
   bookings_.focus(spec, filter.spares_batches);
   costs_.open(spec, filter, aim);
   if (!filter.empty && aim != Aim::any) costs_.set_horizon();
+  if (brief_ && !filter.empty) return find_route_briefly(spec, aim);
   return (!thorough && router_.find(spec, false, route_)) || router_.find(spec, true, route_);
+}
+
+// A walk in vain goes through the whole plant, so each aim has only one.
+bool GrantSearch::find_route_briefly(const Spec& spec, Aim aim) {
+  if (aim == Aim::cheap && brief_->lacks_cheap_route) return false;
+  if (router_.find(spec, false, route_, {.takes_one_tree = true})) return true;
+  if (aim != Aim::cheap && router_.find(spec, false, route_)) return true;
+  if (!costs_.filter().is_branch && !costs_.filter().takes_seats && !effort_.spent())
+    (aim == Aim::cheap ? brief_->lacks_cheap_route : brief_->is_over) = true;
+  return false;
 }
 
 const Route* GrantSearch::any_route(const Spec& spec, SearchFilter filter, bool thorough) {
@@ -161,7 +173,7 @@ void GrantSearch::run_pass(const Spec& spec, SearchFilter filter, const Pass& pa
   int full_stretches = result.full_stretches;
   for (int tried = 0; tried < pass.tries && effort_.left() > (quick ? 0 : progress.kept_for_quick); ++tried) {
     if (!find_route(spec, filter, pass.aim, false)) {
-      const bool too_far = costs_.reached_horizon() && !router_.has_ruled_out();
+      const bool too_far = (costs_.reached_horizon() || (brief_ && !quick)) && !router_.has_ruled_out();
       progress.reached_horizon |= too_far;
       // Only the quickest ways are sure to stay within the horizon.
       progress.no_route = !result.routed && (quick || !too_far);
@@ -316,8 +328,15 @@ void GrantSearch::learn(const Placer::Miss& miss, Slots allowed, SearchResult& r
 void GrantSearch::count_full_stretch(const Shortage& shortage, SearchResult& result) {
   const auto passes = [&](const Stretch& one) { return std::ranges::count(one.links, shortage.resource) > 0; };
   const bool is_full = shortage.needed > 0 && std::ranges::any_of(stretches(), passes);
-  result.full_stretches += is_full ? 1 : 0;
+  if (is_full) count_hold_up(result);
   ports().note_shortage(is_full ? std::optional(shortage) : std::nullopt);
+}
+
+void GrantSearch::count_hold_up(SearchResult& result) {
+  ++result.full_stretches;
+  if (!brief_) return;
+  brief_->is_over = true;
+  effort_.allow(-1);
 }
 
 // The bound search looks at each stage by itself.
@@ -353,7 +372,7 @@ bool GrantSearch::accept(const Spec& spec, SearchFilter filter, Grant grant, Sea
   const bool is_carried = carry().matters() && bookings_.borrowing() == nullptr;
   if (const auto overload = is_carried ? carry().overload_by(grant, filter.empty) : std::nullopt) {
     // No route leads around a host.
-    result.full_stretches += std::ranges::count(stretches(), overload->node, &Stretch::host) > 0 ? 1 : 0;
+    if (std::ranges::count(stretches(), overload->node, &Stretch::host) > 0) count_hold_up(result);
     carry().expect_work_of(grant);
     return false;
   }

@@ -57,6 +57,8 @@ class GrantSearch {
   void allow_effort(const Spec& spec, int searches = 1);
   // For the first try of each later search. The grant must outlive those.
   void set_hints(const Hints& hints) { hints_ = hints; }
+  // For PlanOptions::is_brief. Call it again for each set of hosts.
+  void set_brief(bool is_brief) { brief_ = is_brief ? std::optional(Brief{}) : std::nullopt; }
   void set_offers_seats(bool offers) { offers_seats_ = offers; }
   // Each grant's ladder takes only this share of the spec's risk. Grants that have a hosted camera's stretch in common
   // need that, since the first may spend most of its risk there.
@@ -77,6 +79,13 @@ class GrantSearch {
     bool bounded = false;   // the bound search has run
   };
 
+  // What the brief searches with one set of hosts have learnt, in any phase.
+  struct Brief {
+    bool lacks_cheap_route = false;
+    bool is_over = false;  // a stretch or a host has held a try up, or there is no route
+  };
+
+  bool find_route_briefly(const Spec& spec, Aim aim);
   bool find_route(const Spec& spec, SearchFilter filter, Aim aim, bool thorough);
   void run_pass(const Spec& spec, SearchFilter filter, const Pass& pass, Progress& progress, SearchResult& result);
   SearchResult find_among_batches(const Spec& spec, SearchFilter filter);
@@ -92,6 +101,7 @@ class GrantSearch {
   void thin_out(std::size_t leg, const Ladder::Rung& rung);
   void learn(const Placer::Miss& miss, Slots allowed, SearchResult& result);
   void count_full_stretch(const Shortage& shortage, SearchResult& result);
+  void count_hold_up(SearchResult& result);
   [[nodiscard]] bool has_memory(const Grant& grant) const;
   bool fits_as_booked(const GrantPtr& grant);
   bool accept(const Spec& spec, SearchFilter filter, Grant grant, SearchResult& result);
@@ -121,6 +131,7 @@ class GrantSearch {
   Route route_;
   Hints hints_;
   bool offers_seats_ = true;
+  std::optional<Brief> brief_;
 };
 
 }  // namespace hollowmere::planner

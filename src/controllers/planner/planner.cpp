@@ -393,8 +393,12 @@ class Planner::Impl {
   }
 
   Plan plan_whole(const Spec& spec, const PlanOptions& options) {
-    if (auto grants = try_on_own_nodes(spec, options)) return std::move(*grants);
-    return plan_anywhere(spec, options);
+    // A graph that may go without some of its ends goes on when the stretch of one is full.
+    search_.set_brief(options.is_brief && options.may_lack.empty() && has_many_devices_ && plant_->has_segments());
+    std::optional<Grants> grants = try_on_own_nodes(spec, options);
+    Plan plan = grants ? std::move(*grants) : plan_anywhere(spec, options);
+    search_.set_brief(false);
+    return plan;
   }
 
   Plan plan_anywhere(const Spec& spec, const PlanOptions& options) {

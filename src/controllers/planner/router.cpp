@@ -247,10 +247,12 @@ NodeIndex Router::last_gate() const {
   return gate;
 }
 
-// Whether a better way to the label's switch has been found since it was queued.
-bool Router::is_beaten(LabelIndex index) const {
+// Whether a better way to the label's switch has been found since it was queued. It is asked once, at its turn.
+bool Router::is_beaten(LabelIndex index) {
   const Label& label = labels_[index];
-  return topology_.plant().is_passive(label.node) ? ways_.is_beaten(index) : label.key > visits_[label.number].key;
+  Visit& visit = visits_[label.number];
+  if (!topology_.plant().is_passive(label.node)) return label.key > visit.key;
+  return ways_.is_beaten(index) || (hints_.takes_one_tree && std::exchange(visit.left, round_) == round_);
 }
 
 // A switch's links that lead no closer to the sink cost at least one hop more, so they wait in the queue as one entry.

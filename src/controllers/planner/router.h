@@ -18,6 +18,7 @@ struct Hints {
   const Grant* near = nullptr;
   std::uint32_t shares = 1;
   std::uint32_t share = 0;
+  bool takes_one_tree = false;  // it goes on from each switch only by the best way there, whichever trees that is on
 };
 
 // Chooses a chain's nodes and links together, by their cost. It searches outward from the source, one layer after
@@ -73,6 +74,7 @@ class Router {
     float key = 0;
     std::uint32_t passed = 0;    // the last round before which the best way led through here
     std::uint32_t near = 0;      // the last round in which the hints named it
+    std::uint32_t left = 0;      // the last round in which a way went on from it
     std::uint32_t expanded = 0;  // the last round in which its bays were queued
   };
   struct Host {
@@ -87,7 +89,7 @@ class Router {
   void find_hosts();
   void find_sink();
   [[nodiscard]] NodeIndex last_gate() const;
-  [[nodiscard]] bool is_beaten(LabelIndex index) const;
+  bool is_beaten(LabelIndex index);
   void expand(LabelIndex index);
   void reach_switch(LabelIndex from, const Arc& arc);
   bool is_beaten_before_its_queue(LabelIndex from, const Arc& arc, float distance);
