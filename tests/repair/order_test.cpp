@@ -334,11 +334,11 @@ TEST_F(Order, InAPassAChainGetsRoomThatOpensWhileItIsPlanned) {
   EXPECT_EQ(grants("out"), (Grants{{kEdgeC, Phase::installing}}));
 }
 
-// Both chains have room, and the planners do not come to them within the two seconds.
+// Both chains have room, and the planners do not come to them for so many tenths of a second.
 class Starved : public Order {
  protected:
-  void fail_and_starve(bool readmits_high, bool readmits_low) {
-    for (const auto& [id, priority, readmit] : {std::tuple("high", 7, readmits_high), {"low", 3, readmits_low}}) {
+  void fail_and_starve(bool readmit, int tenths = 18) {
+    for (const auto& [id, priority] : {std::pair("high", 7), {"low", 3}}) {
       Spec spec = spec_of(id, {kWide, priority == 7 ? kEdgeA : kEdgeB}, priority);
       spec.readmit = readmit;
       run(spec);
@@ -346,7 +346,7 @@ class Starved : public Order {
     starved.emplace(ledger, 1, Sizes{.few = 0});
     starved->workers_rest = true;
     starved->apply({SetHealth{{{link_part(link_to(kWide)), Condition::failed, ledger.tables().time_us}}}});
-    for (int step = 0; step < 19; ++step) {
+    for (int step = 0; step < tenths; ++step) {
       starved->pass(100 * kMillisecond);
       starved->mend();
     }
@@ -362,25 +362,27 @@ class Starved : public Order {
   std::optional<Leader> starved;
 };
 
-TEST_F(Starved, NoChainIsLostForWantOfTime) {
-  fail_and_starve(false, false);
+TEST_F(Starved, N2640EveryChainIsToldWithinTheTwoSeconds) {
+  fail_and_starve(false);
+  for (const char* id : {"high", "low"}) {
+    ASSERT_EQ(state(id), State::revoked);
+    EXPECT_THAT(reason(id), ::testing::HasSubstr("its time ran out"));
+  }
+}
+
+TEST_F(Starved, NoChainIsRevokedWhileThereIsTimeForItsSearch) {
+  fail_and_starve(false, 17);
   EXPECT_EQ(state("high"), State::displaced);
   EXPECT_EQ(state("low"), State::displaced);
   expect_both_to_get_their_room();
 }
 
 TEST_F(Starved, ThoseThatComeBackByThemselvesAreToldInTime) {
-  fail_and_starve(true, true);
+  fail_and_starve(true);
   for (const char* id : {"high", "low"}) {
     ASSERT_EQ(state(id), State::revoked);
     EXPECT_THAT(reason(id), ::testing::HasSubstr("its time ran out"));
   }
-  expect_both_to_get_their_room();
-}
-
-TEST_F(Starved, NoneLosesItsTurnToALowerPriorityThatIsStillOut) {
-  fail_and_starve(true, false);
-  EXPECT_EQ(state("high"), State::displaced);
   expect_both_to_get_their_room();
 }
 

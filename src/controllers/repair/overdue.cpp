@@ -1,8 +1,7 @@
-// The net under the two seconds. It revokes at a fixed time, beside whatever round is under way. No chain is lost by
-// that: it takes those that have been searched in vain in their turns, and those that come back by themselves.
+// The net under the two seconds. At a fixed time it revokes whatever has no place, beside the round that is under way.
+// A chain that has not had its turn gets a little longer. Turns go by priority, so those are the lowest.
 
 #include <algorithm>
-#include <ranges>
 
 #include "model/timers.h"
 #include "repair/queue.h"
@@ -20,13 +19,17 @@ constexpr Duration kGiveUpUnsearchedAfter = timers::kPromise - std::chrono::mill
 // The chains whose time is up within so long are revoked in one entry.
 constexpr Duration kGiveUpTogether = std::chrono::milliseconds(20);
 
+static_assert(timers::kVerdict + timers::kFailover + timers::kDownAfter < timers::kPromise);
+
 }  // namespace
 
 // A late verdict or a new leader still leaves time for one try.
 HostTime Queue::end_of(const Entry& entry) const {
   if (!entry.out_since) return host_time(kNever);
-  return std::max({*entry.out_since + (entry.has_had_its_turn ? kGiveUpAfter : kGiveUpUnsearchedAfter),
-                   entry.spared_until, entry.waits_until.value_or(kLongAgo) + kLastTry,
+  const HostTime end = entry.has_had_its_turn ? *entry.out_since + kGiveUpAfter
+                                              : std::max(*entry.out_since + kGiveUpUnsearchedAfter,
+                                                         entry.final_since + timers::kDownAfter);
+  return std::max({end, entry.spared_until, entry.waits_until.value_or(kLongAgo) + kLastTry,
                    leading_since_.value_or(kLongAgo) + timers::kDownAfter});
 }
 
@@ -55,6 +58,7 @@ HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leadi
     // If the two seconds are over already, no controller was working, and they begin again.
     const HostTime began = host_time(need->version->displacement->began_us()) + host_ahead_;
     entry->second.out_since = now < began + timers::kPromise ? began : now;
+    entry->second.final_since = now;
     entry->second.spared_until = now + kLastTry;
     gives_up_at_ = std::min(gives_up_at_, end_of(entry->second));
   }
@@ -69,32 +73,22 @@ HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leadi
   return gives_up_at_;
 }
 
-// A chain that has not had its turn is taken only if it will be readmitted, and all that are out behind it too, since
-// those would get its room meanwhile. And a few are searched as soon as they are revoked.
 ledger::Repair Queue::take_overdue(const ledger::Ledger& ledger, HostTime now) {
-  std::vector<Entry*> out;
-  std::size_t unsearched = 0;
+  std::vector<Entry*> overdue;
   for (auto& [id, entry] : entries_) {
-    if (!entry.out_since) continue;
-    out.push_back(&entry);
-    unsearched += entry.has_had_its_turn ? 0 : 1;
+    if (end_of(entry) <= now + kGiveUpTogether) overdue.push_back(&entry);
   }
-  std::ranges::sort(out, std::greater(), &Entry::urgency);
-  bool takes_unsearched = unsearched > sizes_.few;
+  std::ranges::sort(overdue, {}, &Entry::urgency);
   std::vector<Task> tasks;
-  for (Entry* entry : out) {
+  for (Entry* entry : overdue) {
+    entry->spared_until = now + kLastTry;
     const ChainPtr chain = ledger.find(std::get<std::string>(entry->urgency));
     const std::optional<Need> need = chain ? need_of(ledger.tables(), *chain) : std::nullopt;
-    const bool is_out = need && need->is_last_chance();
-    takes_unsearched &= !is_out || entry->has_had_its_turn || need->spec().readmit;
-    if (end_of(*entry) > now + kGiveUpTogether) continue;
-    entry->spared_until = now + kLastTry;
-    if (!is_out || !(entry->has_had_its_turn || takes_unsearched)) continue;
+    if (!need || !need->is_last_chance()) continue;
     tasks.push_back({chain, *need});
-    if (!std::exchange(entry->has_had_its_turn, false))
-      tasks.back().why = make_refusal(Reason::search_gave_up, "so many chains failed at once that its time ran out");
+    if (!entry->has_had_its_turn)
+      tasks.back().why = make_refusal(Reason::search_gave_up, "its time ran out before the leader had searched for it");
   }
-  std::ranges::reverse(tasks);
   return Round(ledger.tables(), std::move(tasks), {.kind = Round::Kind::give_up}).take_command();
 }
 

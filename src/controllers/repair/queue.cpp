@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <ranges>
 
 #include "ledger/failures/hit.h"
 #include "ledger/failures/home.h"
@@ -173,6 +174,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
                                          .has_had_its_turn = earlier.has_had_its_turn,
                                          .draft = std::move(earlier.draft)};
   if (time_passes_ && entry.is_out && need->is_final()) newly_final_.push_back(chain.id());
+  if (entry.has_had_its_turn && need->is_waiting() && !need->is_final())
+    return void(entry.stage = Entry::Stage::parked);
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
@@ -209,9 +212,12 @@ bool Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
   for (auto& [id, entry] : entries_) {
     if (entry.distant_cause && changed.contains(*entry.distant_cause)) ids.push_back(id);
-    if (has_come_back) entry.lacks_free_room = entry.has_had_its_turn = false;
-    // The next pass must not give its draft's room to a chain that comes after it.
-    if (!has_got_worse || entry.draft.empty() || !parked_[0].ids.erase(id)) continue;
+    entry.lacks_free_room &= !has_come_back;
+    const bool has_new_turn = has_come_back && std::exchange(entry.has_had_its_turn, false);
+    // The next pass must not give a draft's room to a chain that comes after it.
+    const bool keeps_its_draft = has_got_worse && !entry.draft.empty() && parked_[0].ids.contains(id);
+    if (entry.stage != Entry::Stage::parked || !(has_new_turn || keeps_its_draft)) continue;
+    take_from_lines(id);
     entry.stage = Entry::Stage::due;
     due_.insert(entry.urgency);
   }
@@ -267,6 +273,13 @@ bool Queue::are_many(const ledger::Ledger& ledger, Class last, std::size_t other
     weight += weight_of(ledger.plant(), *ledger.find(std::get<std::string>(next))->spec);
   }
   return weight > sizes_.few;
+}
+
+std::size_t Queue::count_waiting() const {
+  const auto awaits_verdict = [](const Entry& entry) {
+    return entry.stage == Entry::Stage::parked && entry.has_had_its_turn && !entry.out_since;
+  };
+  return parked_[0].ids.size() + std::ranges::count_if(entries_ | std::views::values, awaits_verdict);
 }
 
 bool Queue::any_awaits_a_pass() const {
@@ -397,7 +410,7 @@ Round::Options Queue::options_for(const ledger::Ledger& ledger, const Urgency& n
   Round::Options options{.kind = is_decisive || first.refused ? Round::Kind::sifted_solve : Round::Kind::solve};
   const Class last_out = rank == Class::waiting_retry ? rank : Class::carried;
   // One tight place can close a trunk to all the others. The last few may have it.
-  options.leaves_headroom = rank == Class::explanation || are_many(ledger, last_out, parked_[0].ids.size());
+  options.leaves_headroom = rank == Class::explanation || are_many(ledger, last_out, count_waiting());
   // At the final verdict too the free room comes first, since a solve takes long for each chain that it places.
   const bool is_pass =
       rank <= last_out && are_many(ledger, last_out, 0) && (rank != Class::last_chance || any_awaits_a_pass());
@@ -517,6 +530,8 @@ void Queue::park(const Task& task, const Started& round) {
   Entry& entry = entries_.at(task.chain->id());
   entry.stage = Entry::Stage::parked;
   entry.refused |= entry.draft.empty();
+  // It waits for its final verdict. A search before that would not see the others' drafts, and would take their room.
+  if (line == 0 && entry.has_had_its_turn && !task.need.is_final()) return;
   if (line == 1 && task.result == Result::cut_off && !round.parts_changed)
     return void(cut_off_.insert(task.chain->id()));
   if (parked_[line].ids.empty()) parked_[line].seen = round.counts[line];

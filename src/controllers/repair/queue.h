@@ -104,6 +104,7 @@ class Queue {
     bool has_had_its_turn = false;        // in vain, with all that it has a right to
     std::optional<HostTime> waits_until;  // for a place that is in doubt; set at its first last chance
     std::optional<HostTime> out_since;    // if it is out, and on its last chance
+    HostTime final_since = kLongAgo;      // when the queue learnt of that
     HostTime spared_until = kLongAgo;     // however long it has been out
     job_pool::Grants draft;               // planned ahead, for a later verdict
     int failed_checks = 0;                // in its rounds, since one of them was planned to its end
@@ -134,6 +135,8 @@ class Queue {
   [[nodiscard]] bool has_due() const;
   [[nodiscard]] bool are_chains_out(std::span<const Task> tasks) const;
   [[nodiscard]] bool are_many(const ledger::Ledger& ledger, Class last, std::size_t others) const;
+  // For a verdict, or for room before that.
+  [[nodiscard]] std::size_t count_waiting() const;
   [[nodiscard]] bool any_awaits_a_pass() const;
   // The first chain that is out and has not had its turn, if one is due.
   [[nodiscard]] const Urgency* first_without_a_turn() const;
