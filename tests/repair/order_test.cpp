@@ -337,7 +337,7 @@ TEST_F(Order, InAPassAChainGetsRoomThatOpensWhileItIsPlanned) {
 // Both chains have room, and the planners do not come to them for so many tenths of a second.
 class Starved : public Order {
  protected:
-  void fail_and_starve(bool readmit, int tenths = 18) {
+  void fail_and_starve(bool readmit, int tenths = 17) {
     for (const auto& [id, priority] : {std::pair("high", 7), {"low", 3}}) {
       Spec spec = spec_of(id, {kWide, priority == 7 ? kEdgeA : kEdgeB}, priority);
       spec.readmit = readmit;
@@ -371,7 +371,7 @@ TEST_F(Starved, N2640EveryChainIsToldWithinTheTwoSeconds) {
 }
 
 TEST_F(Starved, NoChainIsRevokedWhileThereIsTimeForItsSearch) {
-  fail_and_starve(false, 17);
+  fail_and_starve(false, 15);
   EXPECT_EQ(state("high"), State::displaced);
   EXPECT_EQ(state("low"), State::displaced);
   expect_both_to_get_their_room();

@@ -11,7 +11,9 @@ namespace hollowmere::repair {
 class Works {
  public:
   explicit Works(int chains, int edge_nodes = 120)
-      : workload_(workload::generate({.edge_nodes = edge_nodes, .chains = chains, .seconds = 0})) {
+      : Works({.edge_nodes = edge_nodes, .chains = chains, .seconds = 0}) {}
+  // Or any other plant.
+  explicit Works(const workload::Recipe& recipe) : workload_(workload::generate(recipe)) {
     for (const hollowmere::Event& event : workload_.scenario)
       rehearsal_.apply({lab::plan_put(rehearsal_.ledger(), rehearsal_.planner(), event.chain)});
   }

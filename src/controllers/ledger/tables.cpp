@@ -275,7 +275,12 @@ Health Tables::health_of_link_on(const Grant& grant, LinkIndex link) const {
   Health worst = health[link_part(link)];
   const auto is_on_it = [&](const Hop& hop) { return part_of(hop.resource) == link_part(link); };
   for (const Segment& segment : segments_of(grant.hops)) {
-    const auto way = std::ranges::any_of(segment.hops, is_on_it) ? way_of(*plant, segment) : std::nullopt;
+    if (std::ranges::none_of(segment.hops, is_on_it)) continue;
+    // Its ends mostly tell, and finding its tree takes far longer.
+    const Way ends = undirected({segment.hops.front().resource, segment.hops.back().resource});
+    const auto next = std::ranges::lower_bound(bad_ways, ends, {}, &BadWay::way);
+    if (next == bad_ways.end() || next->way.first != ends.first || next->way.last != ends.last) continue;
+    const auto way = way_of(*plant, segment);
     const BadWay* bad = way ? find_bad_way(bad_ways, undirected(*way)) : nullptr;
     if (bad != nullptr && bad->link == link && bad->condition > worst.condition)
       worst = {bad->condition, worst.mode, bad->since_us};

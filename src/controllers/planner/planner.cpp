@@ -394,7 +394,8 @@ class Planner::Impl {
 
   Plan plan_whole(const Spec& spec, const PlanOptions& options) {
     // A graph that may go without some of its ends goes on when the stretch of one is full.
-    search_.set_brief(options.is_brief && options.may_lack.empty() && has_many_devices_ && plant_->has_segments());
+    search_.set_brief(options.is_brief && options.may_lack.empty() && !options.twin && !asks_for_protection(spec) &&
+                      has_many_devices_ && plant_->has_segments());
     std::optional<Grants> grants = try_on_own_nodes(spec, options);
     Plan plan = grants ? std::move(*grants) : plan_anywhere(spec, options);
     search_.set_brief(false);

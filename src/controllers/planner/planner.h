@@ -37,7 +37,7 @@ struct PlanOptions {
   bool leaves_headroom = false;  // as a new chain must: it takes no place that would close a port to others
   bool may_be_close = false;     // a standby that is too close to its twin is marked so, and not refused
   bool explain = true;           // false: every refusal is a plain no_room, which is much quicker
-  // It is one of many that are out. On a large plant with passive switches its search then leaves out what is dear and
+  // Others wait for the planner. On a large plant with passive switches the search then leaves out what is dear and
   // seldom finds a place: the thorough walk, most trees, and further tries with hosts that have held one up.
   bool is_brief = false;
 

@@ -174,8 +174,8 @@ void Queue::on_change(const ledger::Tables& tables, const Chain& chain) {
                                          .has_had_its_turn = earlier.has_had_its_turn,
                                          .draft = std::move(earlier.draft)};
   if (time_passes_ && entry.is_out && need->is_final()) newly_final_.push_back(chain.id());
-  if (entry.has_had_its_turn && need->is_waiting() && !need->is_final())
-    return void(entry.stage = Entry::Stage::parked);
+  if (earlier.stage == Entry::Stage::awaits_verdict && need->is_waiting() && !need->is_final())
+    return void(entry.stage = earlier.stage);
   if (need->kind != Need::readmission || later_needs > 0) return void(due_.insert(entry.urgency));
   // It is tried together with those that were revoked before it, so that their priorities decide.
   entry.stage = Entry::Stage::parked;
@@ -212,12 +212,10 @@ bool Queue::on_parts(const ledger::Ledger& ledger, const std::vector<PartIndex>&
   const absl::flat_hash_set<PartIndex> changed(parts.begin(), parts.end());
   for (auto& [id, entry] : entries_) {
     if (entry.distant_cause && changed.contains(*entry.distant_cause)) ids.push_back(id);
-    entry.lacks_free_room &= !has_come_back;
-    const bool has_new_turn = has_come_back && std::exchange(entry.has_had_its_turn, false);
-    // The next pass must not give a draft's room to a chain that comes after it.
-    const bool keeps_its_draft = has_got_worse && !entry.draft.empty() && parked_[0].ids.contains(id);
-    if (entry.stage != Entry::Stage::parked || !(has_new_turn || keeps_its_draft)) continue;
-    take_from_lines(id);
+    if (has_come_back) entry.lacks_free_room = entry.has_had_its_turn = false;
+    // The next pass must not give its draft's room to a chain that comes after it.
+    const bool keeps_its_draft = has_got_worse && !entry.draft.empty() && parked_[0].ids.erase(id) > 0;
+    if (!keeps_its_draft && !(has_come_back && entry.stage == Entry::Stage::awaits_verdict)) continue;
     entry.stage = Entry::Stage::due;
     due_.insert(entry.urgency);
   }
@@ -255,6 +253,11 @@ bool Queue::has_due() const {
 
 bool Queue::should_yield() const {
   if (round_ && round_->only_rechecks && first_without_a_turn() != nullptr) return true;
+  // The first few chains of a large failure must not keep all the others from their pass.
+  const auto is_out = [](const Urgency& one) { return std::get<Class>(one) <= Class::second_try; };
+  if (round_ && round_->is_small && round_->rank > Class::last_chance && due_.size() > sizes_.few &&
+      is_out(*std::next(due_.begin(), static_cast<std::ptrdiff_t>(sizes_.few))))
+    return true;
   return round_ && round_->rank > Class::second_try &&
          (is_alarmed_ || (!due_.empty() && std::get<Class>(*due_.begin()) <= Class::second_try));
 }
@@ -276,10 +279,8 @@ bool Queue::are_many(const ledger::Ledger& ledger, Class last, std::size_t other
 }
 
 std::size_t Queue::count_waiting() const {
-  const auto awaits_verdict = [](const Entry& entry) {
-    return entry.stage == Entry::Stage::parked && entry.has_had_its_turn && !entry.out_since;
-  };
-  return parked_[0].ids.size() + std::ranges::count_if(entries_ | std::views::values, awaits_verdict);
+  return parked_[0].ids.size() +
+         std::ranges::count(entries_ | std::views::values, Entry::Stage::awaits_verdict, &Entry::stage);
 }
 
 bool Queue::any_awaits_a_pass() const {
@@ -517,21 +518,26 @@ std::shared_ptr<Round> Queue::next_round(const ledger::Ledger& ledger, HostTime 
       options.explains &&
       options.hit.size() + std::transform_reduce(tasks.begin(), tasks.end(), std::size_t{0}, std::plus(), weigh) <=
           kMostWeightExplained;
+  options.is_brief =
+      rank == Class::first_try || rank == Class::escape || options.leaves_headroom || tasks.size() > sizes_.few;
   options.spares_the_hit = options.hit.size() > sizes_.few;
   options.are_chains_out = are_chains_out(tasks);
   round_ = {rank, now, counts_of(tables), tables.revision, false, options.is_homecoming};
+  round_->is_small = options.kind != Round::Kind::pass && !options.leaves_headroom;
   round_->only_rechecks =
       std::ranges::all_of(tasks, [&](const Task& task) { return entries_.at(task.chain->id()).has_had_its_turn; });
   return std::make_shared<Round>(tables, std::move(tasks), std::move(options));
 }
 
-void Queue::park(const Task& task, const Started& round) {
+void Queue::park(const Plant& plant, const Task& task, const Started& round) {
   const std::size_t line = task.need.is_waiting() ? 0 : 1;
   Entry& entry = entries_.at(task.chain->id());
   entry.stage = Entry::Stage::parked;
   entry.refused |= entry.draft.empty();
-  // It waits for its final verdict. A search before that would not see the others' drafts, and would take their room.
-  if (line == 0 && entry.has_had_its_turn && !task.need.is_final()) return;
+  // Another search would not see the others' drafts, and would take their room. Across passive switches those seldom
+  // find other room, and the searches are dear.
+  if (line == 0 && entry.has_had_its_turn && !task.need.is_final() && plant.has_segments())
+    return void(entry.stage = Entry::Stage::awaits_verdict);
   if (line == 1 && task.result == Result::cut_off && !round.parts_changed)
     return void(cut_off_.insert(task.chain->id()));
   if (parked_[line].ids.empty()) parked_[line].seen = round.counts[line];
@@ -604,7 +610,7 @@ void Queue::on_round(const ledger::Ledger& ledger, const Round& round, bool wait
     } else if (task.result == Result::in_doubt && !started.parts_changed) {
       rest(id, task.awaits_drains ? now + kRestInVain : round.keeps_room() ? untried_until_ : *entry.waits_until);
     } else if (!task.only_explains() && !is_decisive && (refused || was_held || (is_draft && !started.parts_changed))) {
-      park(task, started);
+      park(ledger.plant(), task, started);
     } else if (was_held || (refused && was_in_vain && !goes_to_the_solve)) {
       rest(id, now + kRestInVain);
     } else {

@@ -90,7 +90,7 @@ class Queue {
   using Urgency = std::tuple<Class, int, std::int32_t, std::string>;
 
   struct Entry {
-    enum class Stage : std::uint8_t { due, planning, parked };
+    enum class Stage : std::uint8_t { due, planning, parked, awaits_verdict };
 
     Urgency urgency;
     // A chain is due again when any of these changes.
@@ -128,7 +128,7 @@ class Queue {
 
   void take_from_lines(const std::string& id);
   void remove(const std::string& id);
-  void park(const Task& task, const Started& round);
+  void park(const Plant& plant, const Task& task, const Started& round);
   void rest(const std::string& id, HostTime until);
   void rest_if_circling(const Task& task, HostTime now);
   void rest_escapes_beyond_budget(const ledger::Ledger& ledger, HostTime now);
@@ -178,6 +178,7 @@ class Queue {
     Revision revision = 0;
     bool parts_changed = false;
     bool was_homecoming = false;
+    bool is_small = false;       // few chains were out when it began
     bool only_rechecks = false;  // all its chains have had their turns
     bool has_part_come_back = false;
   };

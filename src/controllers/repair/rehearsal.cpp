@@ -188,6 +188,7 @@ void Rehearsal::repair() {
     round->plan(workspace);
     ledger::Repair repair = round->take_command();
     progress_.done += repair.items.size();
+    queue_.on_refused(round->take_refused());
     queue_.on_round(ledger_, *round, commit({std::move(repair)}).waits, HostTime());
     if (waits_for_drains_) drain();
   }

@@ -113,7 +113,7 @@ planner::Plan plan_for_spec(const ledger::Tables& tables, planner::Planner& plan
   planner::PlanOptions options = options_for(tables, chain, need, explain);
   options.leaves_headroom = hints.leaves_headroom;
   options.near = hints.near;
-  options.is_brief = round.leaves_headroom && options.is_out && !explain;
+  options.is_brief = round.is_brief && !explain;
   // What is left of a lost graph seldom helps, and trying that first doubles the search.
   if (round.kind == Round::Kind::pass && options.is_out) options.mends = nullptr;
   // A graph has an outage's rights for its sink, but not for its protection.

@@ -94,6 +94,7 @@ class Round {
   struct Options {
     Kind kind = Kind::solve;
     bool leaves_headroom = false;  // as in planner::PlanOptions
+    bool is_brief = false;         // likewise: it is a first try, or they are many
     bool spares_the_hit = false;   // they are many, so a chain leaves them headroom if it takes their room
     bool explains = false;         // a chain without room gets the numbers, at the cost of several more searches
     bool are_chains_out = false;   // some have no path at all, in this round or not

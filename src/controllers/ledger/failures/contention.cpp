@@ -8,6 +8,7 @@
 #include "analysis/proof.h"
 #include "ledger/failures/hit.h"
 #include "ledger/failures/need.h"
+#include "ledger/failures/vicinity.h"
 #include "model/graph.h"
 #include "model/timers.h"
 
@@ -231,7 +232,9 @@ bool Contenders::is_contested(const Tables& tables, const Occupancy& occupancy, 
 
 bool Contenders::want(const Tables& tables, const Occupancy& occupancy, const Grant& grant) const {
   if (connected_.empty()) return false;
+  const Vicinity vicinity(tables, occupancy, connected_);
   return std::ranges::any_of(grant.hops, [&](const Hop& hop) {
+    if (!vicinity.contains(hop.resource)) return false;
     const auto can_use = [&](const auto& one) { return reach_.can_use(*tables.plant, *one.second, hop.resource); };
     if (scarcity_.is_scarce(tables, occupancy, hop.resource)) return std::ranges::any_of(connected_, can_use);
     if (is_link_resource(hop.resource) || placeless_.empty()) return false;
