@@ -33,7 +33,7 @@ class Pair {
   // The best mean of one parcel.
   ParcelTimes time_parcels(std::size_t bytes) {
     ParcelTimes best;
-    in_rounds(6, [&] {
+    in_rounds(4, [&] {
       // A copy leaves its target outside the caches, where a picture is when it is sent or copied again.
       if (bytes == kLargeParcel)
         copy_ns_ = std::min(copy_ns_, nanoseconds_for([&] { source_.fill(0, target_.bytes()); }));

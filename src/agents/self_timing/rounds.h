@@ -1,29 +1,15 @@
 #pragma once
 
-#include <algorithm>
-#include <ctime>
-
-#include "base/time.h"
+#include <absl/functional/function_ref.h>
 
 namespace hollowmere::self_timing {
 
-// The processor time that this thread takes for `work`.
-double nanoseconds_for(auto work) {
-  const auto used = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-  };
-  const std::int64_t before = used();
-  work();
-  return static_cast<double>(used() - before);
-}
+// The processor time that this thread takes for `work`, without that of reading the clock.
+double nanoseconds_for(absl::FunctionRef<void()> work);
 
-// The first rounds pay for new pages and cold caches. A busy machine gets half as many, so that its agent starts in
-// time.
-void in_rounds(int rounds, auto round) {
-  const Micros end = monotonic_now() + 10 * kMillisecond;
-  for (int count = 0; count < rounds && (2 * count < rounds || monotonic_now() < end); ++count) round();
-}
+// For a caller that keeps its best round. The first ones pay for new pages and empty pools, so so many run in any case.
+// Then half as many run on each of a few other cores, if the machine is not too busy for that: a core is half as slow
+// again for as long as its other hardware thread is at work, which a virtual machine does not even see.
+void in_rounds(int rounds, absl::FunctionRef<void()> round);
 
 }  // namespace hollowmere::self_timing
