@@ -78,7 +78,7 @@ static void play(struct player* self, const struct hm_turn turn) {
 }
 static void hasten(int priority) { pthread_setschedparam(pthread_self(), SCHED_FIFO, &(struct sched_param){priority}); }
 static void* serve(void* first) {
-  if (role != HM_SOURCE) hasten(10); /* in a plant, each would have a core of its own */
+  if (role != HM_SOURCE && !getenv("ORDINARY")) hasten(10); /* in a plant, each would have a core of its own */
   struct hm_group group = {0};
   struct hm_turn turn;
   for (long i = (long)first; i < count; i += threads) hm_group_add(&group, &players[i].program);
@@ -87,7 +87,8 @@ static void* serve(void* first) {
     if (program) play((struct player*)program, turn);
   }
 }
-/* Notes how late a core wakes a thread that goes before all of the product's. */
+/* Notes how late a core wakes a thread that goes before all of the product's. It does that seldom, since each time it
+ * pushes the agent's deciding thread to another core, and out of its caches. */
 static void* probe(void* core) {
   cpu_set_t cores;
   CPU_ZERO(&cores);
@@ -95,8 +96,8 @@ static void* probe(void* core) {
   sched_setaffinity(0, sizeof cores, &cores);
   hasten(50);
   for (;;) {
-    const int64_t due_us = hm_now_us() + 2000;
-    usleep(2000);
+    const int64_t due_us = hm_now_us() + 20000;
+    usleep(20000);
     const int64_t late_us = hm_now_us() - due_us;
     if (late_us > 1000) note(due_us, 0, late_us);
   }

@@ -9,14 +9,36 @@ import zlib
 import hollowmere
 
 ANSWER = struct.Struct("=qQQ")  # the instance, the length, and whether the frame was intact
+BLOCK_BYTES = 1 << 18
 role, node, _, *names = sys.argv[1:]
 sizes = {getattr(hollowmere, role)(node, name): int(size) for name, size in (one.split(":") for one in names)}
 notes: list[int] = []  # a release, a verdict and a latency in turn; tuples would cost the garbage collector's pauses
 verdicts: dict[str, int] = collections.defaultdict(lambda: len(verdicts))
 
 
-def frame_of(turn: hollowmere.Turn, size: int) -> bytes:
-    return ((turn.instance ^ zlib.crc32(turn.chain.encode())).to_bytes(8, "little") * (size // 8 + 1))[:size]
+def block_of(turn: hollowmere.Turn, size: int) -> bytes:
+    """A frame repeats it. Making a large one whole would take several times as long as writing or reading it."""
+    word = (turn.instance ^ zlib.crc32(turn.chain.encode())).to_bytes(8, "little")
+    return (word * (size // 8 + 1))[:size] if size <= BLOCK_BYTES else word * (BLOCK_BYTES // 8)
+
+
+def send_frame(turn: hollowmere.Turn, size: int) -> None:
+    block = block_of(turn, size)
+    if size <= BLOCK_BYTES:
+        return turn.send(block)
+    output = turn.output
+    for at in range(0, size, BLOCK_BYTES):
+        output[at:min(at + BLOCK_BYTES, size)] = block[:size - at]
+    turn.done(size)
+
+
+def check_frame(turn: hollowmere.Turn) -> None:
+    frame = turn.input
+    size = len(frame)
+    begins_with = block_of(turn, size).startswith  # it compares a view without a copy
+    is_intact = begins_with(frame) if size <= BLOCK_BYTES else all(
+        begins_with(frame[at:at + BLOCK_BYTES]) for at in range(0, size, BLOCK_BYTES))
+    turn.send(ANSWER.pack(turn.instance, size, is_intact))
 
 
 def verdict_on(result: hollowmere.Result, size: int, last: int, now_us: int) -> str:
@@ -44,10 +66,9 @@ def play() -> None:
     lasts = dict.fromkeys(sizes, 0)
     for program, item in hollowmere.Group(sizes):
         if role == "source":
-            item.send(frame_of(item, sizes[program]))
+            send_frame(item, sizes[program])
         elif role == "stage":
-            size = len(item.input)
-            item.send(ANSWER.pack(item.instance, size, item.input.tobytes() == frame_of(item, size)))
+            check_frame(item)
         else:
             now_us = hollowmere.now_us()
             verdict = verdict_on(item, sizes[program], lasts[program], now_us)
@@ -56,6 +77,6 @@ def play() -> None:
 
 
 threading.Thread(target=report).start()
-if role != "source" and os.geteuid() == 0:
+if role != "source" and os.geteuid() == 0 and "ORDINARY" not in os.environ:
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(10))  # in a plant, each would have a core of its own
 play()

@@ -225,6 +225,8 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     cores = {"switch": others, **{name: own[:split] if name == "server" else others for name in machines}}
     bed = Bed(args, folder, cores, ends)
     agents = bed.up(plant, machines)
+    if args.ordinary:
+        bed.env["ORDINARY"] = "1"
     if args.path == "camera":
         bed.env["CAMERA_CORES"] = ",".join(map(str, others))
 
@@ -320,6 +322,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=20, choices=range(1, 601), metavar="1..600")
     parser.add_argument("--net", choices=["loopback", "bridge", "packets"], default="loopback")
     parser.add_argument("--sdk", choices=["c", "python"], default="c", help="of the programs")
+    parser.add_argument("--ordinary", action="store_true", help="give stages and sinks no real-time priority")
     parser.add_argument("--mtu", type=int, default=1500)
     parser.add_argument("--lift", action="store_true", help="let the server be overbooked")
     parser.add_argument("--all", action="store_true", help="count the frames of refused chains as missed")
