@@ -150,6 +150,9 @@ enum { HM_LOOK_EVERY_US = 200 };
  * for as long as its turn took, and for what earlier waits have left of that, within these bounds. When that was in
  * vain, it sleeps until so many more turns have come as soon. */
 enum { HM_LEAST_LINGER_US = 50, HM_MOST_LINGER_US = 500, HM_TURNS_TO_LINGER_AGAIN = 4 };
+/* A bell costs the agent as much as half a frame. So a group without stages naps instead of asking for one, while it
+ * has thousands of turns a second: each earns it some time, and it naps while it has more than half of the most. */
+enum { HM_NAP_US = 400, HM_NAP_EARNED_US = 200, HM_MOST_EARNED_US = 20000 };
 
 struct hm_attach_record {
   uint32_t kind, version, role;
@@ -240,10 +243,12 @@ struct hm_ring_ready_record {
  *
  * The writer adds a member and raises `written`. After a full fence it reads `awaited`. If that differs from `written`
  * and from what it was at the last bell, it sends a bell: HM_BELL as a uint32_t, on any member's socket.
- * The reader sets `awaited` to `written` before it sleeps, and after a full fence looks once more. */
+ * The reader sets `awaited` to `written` before it sleeps, and after a full fence looks once more.
+ *
+ * In the queue to the program, `busy_core` is 0, or 1 more than the core of which the agent takes a large part. */
 enum { HM_QUEUE_LENGTH = 512, HM_MOST_MEMBERS = 1 << 16 };
 struct hm_queue {
-  uint32_t written, unused[15];
+  uint32_t written, busy_core, unused[14];
   uint32_t awaited, also_unused[15];
   uint16_t members[HM_QUEUE_LENGTH];
 };
@@ -287,7 +292,7 @@ struct hm_habit {
 /* A program's end of a board. */
 struct hm_desk {
   struct hm_board* board; /* or NULL */
-  uint32_t written, rung_for;
+  uint32_t written, rung_for, busy_core;
 };
 
 struct hm_program {
@@ -344,7 +349,8 @@ struct hm_group {
   int64_t look_at_us, attach_at_us;
   struct hm_desk desk; /* for the members at one agent; any others ring their own bells */
   struct hm_habit habit;
-  int at_desk;
+  int64_t earned_until_us;
+  int at_desk, has_stage;
   uint32_t read;
   uint64_t board_number;
   int64_t agent;
@@ -590,7 +596,7 @@ static inline void* hm_map_sparse_(int file, size_t bytes, int protection) {
 static inline void hm_take_ring_(struct hm_program* self, const struct hm_agent_record* welcome, int outputs) {
   struct hm_post* post = (struct hm_post*)self->memory[1];
   struct hm_group* group = self->group;
-  const struct hm_desk own = {&post->board, 0, UINT32_MAX};
+  const struct hm_desk own = {&post->board, 0, UINT32_MAX, UINT32_MAX};
   self->ring = &post->ring;
   self->ring_taken = 0;
   self->own_desk = own;
@@ -856,6 +862,25 @@ static inline void hm_learn_(struct hm_habit* self) {
   self->soon_us = 0;
 }
 
+/* The agent goes before this thread, and Linux takes milliseconds to move that to an idle core. So the thread keeps off
+ * the agent's busy core, if it has another. Cores that the program has chosen since the last time stay as they are.
+ */
+static inline void hm_keep_off_(struct hm_desk* desk) {
+  enum { BITS = 8 * sizeof(long), WORDS = 1024 / BITS };
+  static __thread unsigned long own[WORDS], left[WORDS];
+  const uint32_t core = __atomic_load_n(&desk->board->to_program.busy_core, __ATOMIC_RELAXED) - 1;
+  if (core + 1 == desk->busy_core) return;
+  desk->busy_core = core + 1;
+  unsigned long cores[WORDS] = {0};
+  if (syscall(SYS_sched_getaffinity, 0, sizeof cores, cores) < 0) return;
+  if (memcmp(cores, left, sizeof cores) != 0) memcpy(own, cores, sizeof own);
+  memcpy(left, own, sizeof left);
+  int count = 0;
+  for (int word = 0; word < WORDS; ++word) count += __builtin_popcountl(own[word]);
+  if (count > 1 && core < 1024) left[core / BITS] &= ~(1UL << core % BITS);
+  if (memcmp(cores, left, sizeof cores) != 0) syscall(SYS_sched_setaffinity, 0, sizeof left, left);
+}
+
 /* `end_us` is 0 for no wait, and INT64_MAX for no end. */
 static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int room, int64_t end_us) {
   while (self->taken == 0 ||
@@ -870,6 +895,7 @@ static inline int hm_take_(struct hm_program* self, struct hm_turn* turns, int r
     if (polled < 0 || (polled == 0 && (self->taken > 0 || hm_ms_until_(end_us) == 0))) break;
   }
   self->is_too_slow = 0;
+  if (self->ring) hm_keep_off_(self->desk);
   for (int i = 0; i < self->taken; ++i) hm_read_(self, &self->records[i], &turns[i]);
   return self->taken;
 }
@@ -979,6 +1005,7 @@ static inline int hm_group_add(struct hm_group* self, struct hm_program* program
   program->group = self;
   program->member = self->count++;
   self->members[program->member] = program;
+  self->has_stage |= program->attach.role == HM_STAGE;
   self->attach_at_us = 0;
   return 1;
 }
@@ -1054,6 +1081,11 @@ static inline int hm_look_(struct hm_group* self, int wait_ms) {
   return count >= 0;
 }
 
+static inline void hm_earn_nap_(struct hm_group* self, int64_t now_us) {
+  if (self->earned_until_us < now_us) self->earned_until_us = now_us;
+  if (!self->has_stage && self->earned_until_us < now_us + HM_MOST_EARNED_US) self->earned_until_us += HM_NAP_EARNED_US;
+}
+
 /* As hm_next_batch(), for whichever member has something, which it puts into `program`. A result is ended by the next
  * call. A turn may stay open while other members are served. */
 static inline int hm_group_next_batch(struct hm_group* self, struct hm_program** program, struct hm_turn* turns,
@@ -1074,6 +1106,11 @@ static inline int hm_group_next_batch(struct hm_group* self, struct hm_program**
     if (now_us >= self->look_at_us && !hm_look_(self, 0)) return 0;
     if (!self->first_due) hm_read_board_(self);
     if (!self->first_due && now_us < end_us && hm_lingers_(&self->habit)) continue;
+    if (!self->first_due && now_us + HM_NAP_US < end_us && now_us + HM_MOST_EARNED_US / 2 < self->earned_until_us) {
+      const struct timespec nap = {0, HM_NAP_US * 1000};
+      if (nanosleep(&nap, NULL) != 0) return 0;
+      continue;
+    }
     if (!self->first_due && self->at_desk > 0) {
       hm_ask_for_bell_(self->desk.board);
       hm_read_board_(self);
@@ -1094,6 +1131,7 @@ static inline int hm_group_next_batch(struct hm_group* self, struct hm_program**
     if (hm_has_record_(member)) hm_mark_due_(self, member);
     if (taken == 0) continue;
     hm_learn_(&self->habit);
+    hm_earn_nap_(self, now_us);
     *program = self->served = member;
     return taken;
   }

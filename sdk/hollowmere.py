@@ -62,14 +62,17 @@ _BELL_RECORD = struct.pack("=I", _BELL)
 # Python has no memory fences. This processor keeps the order of all but a load after a store, and a lock sees to that.
 _TAKES_RINGS = platform.machine() == "x86_64"
 _QUEUE_LENGTH, _MOST_MEMBERS, _MOST_FRAMES = 512, 1 << 16, 64
-_QUEUE_BYTES, _AWAITED, _QUEUE_HEAD_BYTES = 1152, 16, 128  # an hm_queue; the second counts in its words
+_QUEUE_BYTES, _QUEUE_HEAD_BYTES = 1152, 128  # an hm_queue
+_BUSY_CORE, _AWAITED = 1, 16  # among its words
 _RING_AT, _ORDER_AT, _SLOTS_AT, _SLOT_BYTES = 4096, 4160, 4352, 768  # in an hm_post
 _SENT, _TAKEN = _RING_AT // 4, _RING_AT // 4 + 32  # among its words
 _SLOT_RECORD_AT = 64
 _WORD = 0xFFFFFFFF
 _LOOK_EVERY_US, _LEAST_LINGER_US, _MOST_LINGER_US, _TURNS_TO_LINGER_AGAIN = 200, 50, 500, 4  # as in hollowmere.h
+_NAP_US, _NAP_EARNED_US, _MOST_EARNED_US = 400, 200, 20_000  # likewise
 _Pin = Callable[[memoryview], ContextManager[object]]
 _pinned_by_parent: list[object] = []  # kept, since a generator that is dropped runs its `finally`
+_thread = threading.local()  # the cores that it may use, and those that this module has left it
 _log = logging.getLogger("hollowmere")
 _now_ns, _new_lock, _new_tuple = time.monotonic_ns, threading.Lock, tuple.__new__  # each turn would look them up
 
@@ -133,7 +136,20 @@ class _Board:
         ours, theirs = outputs[:_QUEUE_BYTES], outputs[_QUEUE_BYTES:2 * _QUEUE_BYTES]
         self.ours, self.our_members = ours.cast("I"), ours[_QUEUE_HEAD_BYTES:].cast("H")
         self.theirs, self.their_members = theirs.cast("I"), theirs[_QUEUE_HEAD_BYTES:].cast("H")
-        self.rung_for, self.read = _WORD, 0
+        self.rung_for, self.read, self.busy_core = _WORD, 0, _WORD
+
+    def keep_off_busy_core(self) -> None:
+        """As hm_keep_off_() in hollowmere.h."""
+        self.busy_core, cores = self.ours[_BUSY_CORE], os.sched_getaffinity(0)
+        if cores != getattr(_thread, "left", None):
+            _thread.own = cores
+        _thread.left = _thread.own - {self.busy_core - 1} if len(_thread.own) > 1 else _thread.own
+        if cores != _thread.left:
+            try:
+                os.sched_setaffinity(0, _thread.left)
+            except OSError as error:
+                if _is_from_signal_handler(error):
+                    raise
 
     def tell_agent(self, member: int, connection: socket.socket) -> None:
         queue = self.theirs
@@ -229,7 +245,9 @@ class _Connection:
             return None
         if self.has_hung_up:
             raise self.drop_backlog()
-        if self.board:
+        if board := self.board:
+            if board.ours[_BUSY_CORE] != board.busy_core:
+                board.keep_off_busy_core()
             outputs = self.memory[1]
             slot = _SLOTS_AT + outputs[_ORDER_AT + self.taken % _MOST_FRAMES] * _SLOT_BYTES
             record: _Record = _new_tuple(_Record, _AGENT_RECORD.unpack_from(outputs, slot + _SLOT_RECORD_AT))
@@ -239,7 +257,7 @@ class _Connection:
             self.words[_TAKEN] = number & _WORD
             self.is_in_batch = record.frames_after > 0
             if not self.shares_board:
-                self._take_bell(self.board)
+                self._take_bell(board)
             return record
         self.unnoted.extend(map(self.socket.recv, [_AGENT_RECORD.size]))
         if self.unnoted[-1] == _BELL_RECORD:
@@ -905,6 +923,7 @@ class Group:
         self._board: _Board | None = None  # for the members at one agent; any others ring their own bells
         self._at_board: set[_Connection] = set()
         self._look_at_us = self._attach_at_us = self._next_to_attach = 0
+        self._has_stage, self._unearned, self._earned_until_us = False, 0, 0
         _groups.add(self)
         for program in programs:
             self.add(program)
@@ -916,6 +935,7 @@ class Group:
         program.close()
         program._group = self
         self._members.append(program)
+        self._has_stage |= program._is_stage
         self._attach_at_us = 0
 
     def close(self) -> None:
@@ -952,7 +972,7 @@ class Group:
                 self._look(0)
             if not due and self._board:
                 self._board.add_news(due, len(self._members))
-                if not due and at_us < end_us and self._habit.lingers():
+                if not due and at_us < end_us and (self._habit.lingers() if self._has_stage else self._nap(end_us)):
                     at_us = now_us()
                     continue
                 if not due:
@@ -975,6 +995,7 @@ class Group:
                             if program._is_stage or self._habit.soon_us:
                                 self._habit.learn(at_us)
                                 self._has_had_turn = program._is_stage
+                            self._unearned += 1
                             return program, items
                     else:
                         due.popleft()
@@ -986,6 +1007,16 @@ class Group:
                 has_waited = True
                 self._look(max(0, min(end_us, self._attach_at_us) - at_us) / 1e6)
             at_us = now_us()
+
+    def _nap(self, end_us: int) -> bool:
+        """With thousands of turns a second, that spares the agent its bells."""
+        at_us = now_us()
+        earned_us = max(0, self._earned_until_us - at_us) + self._unearned * _NAP_EARNED_US
+        self._unearned, self._earned_until_us = 0, at_us + min(earned_us, _MOST_EARNED_US)
+        if earned_us <= _MOST_EARNED_US // 2 or end_us <= at_us + _NAP_US:
+            return False
+        time.sleep(_NAP_US / 1e6)
+        return True
 
     def _attach_members(self, at_us: int) -> None:
         """A few at a time, so that the others' turns do not wait for it."""

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <algorithm>
 #include <chrono>
@@ -79,6 +80,43 @@ TEST_F(Groups, OneBellWakesAThreadForAllThatIsDueAlsoBeyondTheBoardsQueue) {
     const Events events = poll();
     EXPECT_EQ(std::ranges::count(events.done, Cause::none, &Done::cause), due);
   }
+}
+
+TEST_F(Groups, AThreadKeepsOffTheAgentsBusyCoreOfThoseThatItsProgramHasChosen) {
+  cpu_set_t own;
+  ASSERT_EQ(sched_getaffinity(0, sizeof own, &own), 0);
+  std::vector<int> all;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &own)) all.push_back(core);
+  }
+  if (all.size() < 3) GTEST_SKIP() << "it takes three cores";
+  const auto choose = [&](std::size_t count) {
+    cpu_set_t chosen{};
+    for (const int core : std::span(all).first(count)) CPU_SET(core, &chosen);
+    ASSERT_EQ(sched_setaffinity(0, sizeof chosen, &chosen), 0);
+  };
+  const auto cores_after_a_turn = [&](std::optional<int> busy) {
+    agent->set_busy_core(busy);
+    call(source(0), 0);
+    agent->flush();
+    EXPECT_EQ(serve().size(), 1);
+    poll();
+    cpu_set_t left;
+    sched_getaffinity(0, sizeof left, &left);
+    std::vector<int> cores;
+    std::ranges::copy_if(all, std::back_inserter(cores), [&](int core) { return CPU_ISSET(core, &left); });
+    return cores;
+  };
+  join(1);
+  choose(3);
+  EXPECT_THAT(cores_after_a_turn(all[0]), ElementsAre(all[1], all[2]));
+  EXPECT_THAT(cores_after_a_turn(all[1]), ElementsAre(all[0], all[2]));
+  EXPECT_THAT(cores_after_a_turn(std::nullopt), ElementsAre(all[0], all[1], all[2]));
+  EXPECT_THAT(cores_after_a_turn(all[0]), ElementsAre(all[1], all[2]));
+  choose(1);
+  EXPECT_THAT(cores_after_a_turn(all[1]), ElementsAre(all[0]));
+  EXPECT_THAT(cores_after_a_turn(all[0]), ElementsAre(all[0]));
+  choose(all.size());
 }
 
 TEST_F(Groups, AWatchedBoardRingsNoMoreAndAnAnswerBeforeTheWatchEndsIsNotLost) {

@@ -354,6 +354,19 @@ class SdkTest(harness.TestCase):
                     source.next(harness.PATIENCE_S)
             self.assertIsNotNone(source.next(harness.PATIENCE_S), f"no turn came after an error at instruction {count}")
 
+    def test_a_thread_keeps_off_the_agents_busy_core_of_those_that_its_program_has_chosen(self):
+        own = sorted(os.sched_getaffinity(0))
+        if len(own) < 3:
+            self.skipTest("it takes three cores")
+        self.addCleanup(os.sched_setaffinity, 0, own)
+        board = hollowmere._Board(memoryview(bytearray(4096)), hollowmere._record_in(b""))
+        for chosen, busy, left in ((3, 0, [1, 2]), (None, 1, [0, 2]), (None, None, [0, 1, 2]), (1, 0, [0])):
+            if chosen:
+                os.sched_setaffinity(0, own[:chosen])
+            board.ours[hollowmere._BUSY_CORE] = 0 if busy is None else own[busy] + 1
+            board.keep_off_busy_core()
+            self.assertCountEqual(os.sched_getaffinity(0), [own[index] for index in left])
+
     def test_a_forked_worker_keeps_no_name_taken(self):
         sink = self.attach("sink", "plc-1", "c")
         worker = os.fork()

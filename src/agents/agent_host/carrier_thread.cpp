@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <poll.h>
 #include <pthread.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -46,6 +47,10 @@ constexpr Micros kTimeToWake = 500;
 // a stall.
 constexpr Micros kWorkBetweenRests = kMillisecond;
 constexpr Micros kRest = carrier::kLongestRound / 2;
+// Programs keep off its core while it works for more than a part of the time (journal/small-frames.md).
+constexpr Micros kWeighEvery = 50 * kMillisecond;
+constexpr double kBusyFrom = 0.25;
+constexpr double kBusyUntil = 0.15;
 constexpr int kRealTimePriority = 20;  // below the kernel's interrupt threads
 
 // Where that is allowed, no ordinary process can then make a frame late, and that includes a stage that spins.
@@ -148,6 +153,14 @@ class Runner final : private carrier::Host, private carrier::Network {
     return until > now && programs_->ask_stages_for_bells() ? until : now;
   }
 
+  void tell_programs_of_core(Micros now) {
+    if (now >= weighed_ + kWeighEvery) {
+      const auto all_us = static_cast<double>(now - std::exchange(weighed_, now));
+      is_busy_ = 1 - static_cast<double>(std::exchange(slept_us_, 0)) / all_us > (is_busy_ ? kBusyUntil : kBusyFrom);
+    }
+    programs_->set_busy_core(is_busy_ ? std::optional(sched_getcpu()) : std::nullopt);
+  }
+
   void make_way_for_loop() {
     const Micros now = monotonic_now();
     if (!mailbox_.loop.look(now) || now - rested_ < kWorkBetweenRests) return;
@@ -177,6 +190,8 @@ class Runner final : private carrier::Host, private carrier::Network {
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
     polled_ = monotonic_now();
     if (polled_ - now >= kRest) rested_ = polled_;
+    slept_us_ += polled_ - now;
+    if (programs_ != nullptr) tell_programs_of_core(polled_);
     return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0,
             watched[4].revents != 0};
   }
@@ -293,6 +308,9 @@ class Runner final : private carrier::Host, private carrier::Network {
   Micros rested_ = 0;
   Micros polled_ = 0;  // its sockets
   Micros reported_ = 0;
+  Micros weighed_ = monotonic_now();
+  Micros slept_us_ = 0;  // since then
+  bool is_busy_ = false;
   carrier::Carrier carrier_;
 };
 

@@ -506,6 +506,8 @@ bool Attachments::ask_stages_for_bells() {
   return !stage_has_answered();
 }
 
+void Attachments::set_busy_core(std::optional<int> core) { state_->bells.busy_core = core.value_or(-1) + 1; }
+
 void Attachments::excuse(Duration stall) {
   for (auto& [program, entry] : state_->entries) entry.crew->excuse(stall);
 }

@@ -220,6 +220,9 @@ class Attachments {
   // Before a short sleep. False if a stage has answered, and the caller should not sleep.
   bool ask_stages_for_bells();
 
+  // The programs' threads then keep off that core, if they have others.
+  void set_busy_core(std::optional<int> core);
+
   // The agent has stood still for so long, and its programs may have too. That time makes none of them hang.
   void excuse(Duration stall);
 

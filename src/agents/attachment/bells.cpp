@@ -13,6 +13,7 @@ constexpr Duration kLongestWait{500};
 
 void Bells::announce(const std::shared_ptr<Board>& board, std::uint16_t member, std::size_t records,
                      bool is_for_stage) {
+  board->tell_of_core(busy_core);
   const bool is_first = board->announce(member, records);
   if (watches_ && (is_for_stage || board->size() > 1)) {
     if (!board->watch) watched_.push_back(board);

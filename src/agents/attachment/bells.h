@@ -32,6 +32,8 @@ class Bells {
   // whose answers have come without one.
   void end_watch(bool of_all, std::vector<std::shared_ptr<Board>>& unheard);
 
+  std::uint32_t busy_core = 0;  // each board is told it with its next record
+
  private:
   std::vector<std::shared_ptr<Board>> unrung_;
   HostTime ring_by_ = host_time(kNever);

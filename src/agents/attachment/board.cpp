@@ -34,6 +34,10 @@ bool Board::announce(std::uint16_t member, std::size_t records) {
   return unrung_.size() == 1;
 }
 
+void Board::tell_of_core(std::uint32_t busy_core) {
+  std::atomic_ref(shared().to_program.busy_core).store(busy_core, std::memory_order_relaxed);
+}
+
 // A socket that the thread has closed takes no bell, and one that is full has one.
 void Board::ring() {
   hm_queue& queue = shared().to_program;

@@ -28,6 +28,8 @@ class Board {
 
   // The member's ring has so many more records. Returns whether a call of `ring` has become due by that.
   bool announce(std::uint16_t member, std::size_t records);
+  // As in hm_queue.
+  void tell_of_core(std::uint32_t busy_core);
   // Wakes the thread, if it sleeps.
   void ring();
 
