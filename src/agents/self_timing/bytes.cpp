@@ -16,6 +16,8 @@ using attachment::Buffer;
 constexpr std::size_t kParcels = 18;  // so that the large message is copied past the caches, as a picture is
 constexpr std::size_t kSmallParcel = 1'000;
 constexpr std::size_t kLargeParcel = carrier::kMostParcelPayload;
+// The best round is that of a core whose other hardware thread rests. A server at work has no such core.
+constexpr double kOnASharedCore = 1.3;
 
 struct ParcelTimes {
   double out_ns = HUGE_VAL;
@@ -84,7 +86,7 @@ class Pair {
 ByteCosts::End split(double small_ns, double large_ns) {
   // On a busy machine the difference could otherwise be next to nothing.
   const double byte_ns = std::max(large_ns - small_ns, large_ns / 2) / (kLargeParcel - kSmallParcel);
-  return {small_ns - byte_ns * kSmallParcel, byte_ns};
+  return {kOnASharedCore * (small_ns - byte_ns * kSmallParcel), kOnASharedCore * byte_ns};
 }
 
 }  // namespace
@@ -93,7 +95,7 @@ ByteCosts time_bytes() {
   Pair pair;
   const ParcelTimes small = pair.time_parcels(kSmallParcel);
   const ParcelTimes large = pair.time_parcels(kLargeParcel);
-  return {split(small.out_ns, large.out_ns), split(small.in_ns, large.in_ns), pair.copied_byte_ns()};
+  return {split(small.out_ns, large.out_ns), split(small.in_ns, large.in_ns), kOnASharedCore * pair.copied_byte_ns()};
 }
 
 }  // namespace hollowmere::self_timing
