@@ -1,6 +1,6 @@
 # The checks of 0.7.0 against earlier releases
 
-A tester that is a model, and had not written the code, made these on 924a54f3 with the fix of [N3000](bugs/n3000-healed-onto-a-lossy-trunk.md), which was its one find.
+A tester that is a model, and had not written the code, made these on e6344168, and most of them half an hour earlier too. Its one find was [N3000](bugs/n3000-healed-onto-a-lossy-trunk.md).
 The machine had a load of 40 to 100 on 32 cores. [The record against the promises](outside-check-of-0.7.0.md) is another check.
 
 ## Data
@@ -38,9 +38,6 @@ We also ran 35 modules of its own end-to-end tests, with its SDKs and examples, 
 
 We ran all 223, those that need earlier releases too, and one for N3000. N1514, N1593, N1596, N1598 and N1639 showed, as on 0.6.0. N1595's passes, since the example now books more, but its stricter copy in `tests/known` still shows it.
 
-At a load of 100, four more showed and two failed in their set-up: N1549, N1561, N1592, N1638, N1588 and N1600. Each passed its second run. Those of N1549, N1561 and N1638 then passed twice more, as they did on 0.6.0 beside them.
-In that run the pilot and two tests of examples failed once too, and so did the upgrade from 0.5.0, whose chains had only 86 to 99% on time. We did not trace those failures.
-
 Ten scripts had to be adapted:
 
 | Scripts | Change |
@@ -51,6 +48,20 @@ Ten scripts had to be adapted:
 | N1623 | The other room is cordoned at first, since the chain now begins there. Our first try mirrored the scene instead, and that found N3000. |
 
 The first eight still show their bugs on 0.5.0.
+
+## What failed once
+
+All these checks ran side by side, twice, on the busy machine. Each of the following passed when it was run again.
+
+| Failed | What we know |
+|---|---|
+| N1549's script, both times, with gaps of 1.5 and 1.1 s | Its bug makes a gap of 4 s. In 14 further runs beside 0.6.0, both had 0.1 to 0.3 s. |
+| Those of N1561 and N1638 | Two further runs passed, as on 0.6.0. Both bugs have a rest that is still open. |
+| N1592's, and the set-ups of N1588, N1600 and N1680 | Not traced |
+| The pilot, the strip, and two tests of examples | The pilot had 205 of 212 results on time, and the strip 210 of 212. Not traced. |
+| One upgrade in each run, where a chain then had only 84 to 86% on time | It showed again in one of four runs under that load. The misses that we read were `overran`, of Python programs with a `wcet_us` of 2 or 3 ms. |
+
+None of this has run on an idle machine.
 
 ## The package
 
