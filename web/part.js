@@ -1,7 +1,7 @@
 // One node or link: its slots, and the chains that use it.
 
 import { get } from "./api.js";
-import { chartWidth, heading, html, key, link, listed, note, some, svg, table } from "./dom.js";
+import { chartWidth, heading, html, key, link, listed, meter, note, some, svg, table } from "./dom.js";
 import { healthBadges } from "./status.js";
 import { count, duration, percent, plural, ticks } from "./words.js";
 
@@ -46,6 +46,15 @@ function drawResource(resource, slotUs) {
   ];
 }
 
+const drawMemory = ({ bytes, buffer_bytes: shared, port_buffer_bytes: each, ports }) => [
+  html("h3", {}, "Memory", html("small", {},
+    `${count(bytes)} of its ${plural(shared, "byte")} can be in use at once, and ${count(each)} in one port`)),
+  ports.length > 0 && table(["Port to", "Link", "Bytes", "", "Held most by"], ports.map((port) => [
+    port.link, link("node", port.to), link("link", port.link), count(port.bytes), meter(port.bytes / each),
+    [listed(port.largest.map((id) => link("chain", id))),
+      port.chains > port.largest.length && ` and ${count(port.chains - port.largest.length)} more`]])),
+];
+
 const AILMENTS = { hangs: "not answering", fails: "failing" };
 const KINDS = { edge: "Edge node", switch: "Switch", device: "Device", link: "Link" };
 
@@ -55,6 +64,7 @@ const draw = (part) => [
   part.passive && note("It is passive: it runs no agent, and forwards packets as they come."),
   part.hosts && note("It runs no agent. Its programs run on one of its hosts: ", listed(part.hosts.map((id) => link("node", id))), "."),
   part.resources.map((resource) => drawResource(resource, part.slot_us)),
+  part.memory && drawMemory(part.memory),
   part.resources.length === 0 && note("It has no slots of its own: its links do."),
   part.programs?.length > 0 && table(["Attached program", "As", "Processes"], part.programs.map(({ role, name, processes, ailment }) =>
     [`${role} ${name}`, html("bdi", {}, name), role, AILMENTS[ailment] ?? (processes > 0 ? count(processes) : "gone")])),

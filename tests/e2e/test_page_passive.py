@@ -34,6 +34,17 @@ class PassiveSwitches(test_page_truth.Page):
             self.open(self.cluster, part).wait_text("#detail", words)
         self.assertEqual(browser.errors(), [])
 
+    def test_a_switch_names_the_chains_that_hold_its_memory(self):
+        memory = self.cluster.get("/v1/nodes/sw-1")["memory"]
+        fullest = memory["ports"][0]
+        self.assertEqual(fullest["link"], self.grant["hops"][0]["queues"][1]["link"])
+        self.assertEqual(fullest["largest"], ["inspect"])
+        self.assertTrue(3 * 1542 < fullest["bytes"] < memory["bytes"] <= memory["buffer_bytes"], memory)
+        browser = self.open(self.cluster, "node=sw-1")
+        browser.wait_text("#detail", f"{memory['bytes']:,} of its {memory['buffer_bytes']:,} bytes")
+        self.assertRegex(self.row(fullest["link"]), f"{fullest['bytes']:,}.*inspect")
+        self.assertEqual(browser.errors(), [])
+
     def test_a_link_is_as_full_as_its_rates_make_it(self):
         share = self.grant["hops"][0]["mbps"] / 900
         listed = {part["link"]: part["mean"] for part in self.cluster.get("/v1/parts")["parts"] if "link" in part}

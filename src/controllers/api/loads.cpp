@@ -10,6 +10,7 @@
 #include "api/routes.h"
 #include "api/survey.h"
 #include "model/load.h"
+#include "model/passive.h"
 #include "model/queues.h"
 
 namespace hollowmere::api {
@@ -32,6 +33,14 @@ std::vector<ResourceIndex> resources_of(const Plant& plant, PartIndex part) {
   return {};
 }
 
+std::vector<const Grant*> grants_of(const Chain& chain, bool with_fallbacks) {
+  std::vector<const Grant*> grants;
+  for (const Holding& holding : chain.grants) {
+    if (with_fallbacks || !holding.grant->is_fallback()) grants.push_back(holding.grant.get());
+  }
+  return grants;
+}
+
 using Rows = std::map<ResourceIndex, std::vector<std::int64_t>>;
 
 Rows rows_of(const Plant& plant, PartIndex part, const std::vector<ChainPtr>& chains, bool with_fallbacks) {
@@ -40,12 +49,9 @@ Rows rows_of(const Plant& plant, PartIndex part, const std::vector<ChainPtr>& ch
   std::vector<const Grant*> grants;
   std::map<ResourceIndex, std::int64_t> rates;  // which segments book at all times
   for (const ChainPtr& chain : chains) {
-    const std::size_t first = grants.size();
-    for (const Holding& holding : chain->grants) {
-      if (with_fallbacks || !holding.grant->is_fallback()) grants.push_back(holding.grant.get());
-    }
-    for (const PortDraw& draw : merged_draws(flows_of(plant, std::span(grants).subspan(first))))
-      rates[draw.port] += draw.rate;
+    const std::vector<const Grant*> own = grants_of(*chain, with_fallbacks);
+    grants.insert(grants.end(), own.begin(), own.end());
+    for (const PortDraw& draw : merged_draws(flows_of(plant, own))) rates[draw.port] += draw.rate;
   }
   for_each_load(plant, grants, [&](ResourceIndex resource, std::span<const std::int64_t> slots) {
     if (rows.contains(resource)) rows[resource].assign(slots.begin(), slots.end());
@@ -68,6 +74,36 @@ void add_slots(Object& out, const Plant& plant, PartIndex part, const std::vecto
     add_resource(entry, plant, row.first);
     add_load(entry.add("capacity", capacity), load);
     entry.list("slots", row.second).list("reserve_slots", reserve);
+  });
+}
+
+// A chain's burst is mostly its rate times its lag, so the fastest hold the most.
+void add_memory(Object& out, const Survey& survey, NodeIndex node, const std::vector<ChainPtr>& chains) {
+  constexpr std::size_t kMostNamed = 5;
+  const Plant& plant = *survey.plant;
+  std::map<ResourceIndex, std::vector<std::pair<std::int64_t, std::string_view>>> holders;
+  for (const ChainPtr& chain : chains) {
+    std::map<ResourceIndex, std::int64_t> rates;
+    for (const PortDraw& draw : merged_draws(flows_of(plant, grants_of(*chain, true)))) {
+      if (plant.from(draw.port) == node) rates[draw.port] += draw.rate;
+    }
+    for (const auto& [port, rate] : rates) holders[port].emplace_back(-rate, chain->id());
+  }
+  std::vector<ResourceIndex> ports;
+  for (auto& [port, own] : holders) {
+    ports.push_back(port);
+    std::ranges::sort(own);
+  }
+  std::ranges::stable_sort(ports, {}, [&](ResourceIndex port) { return -survey.queue_bytes[port]; });
+  Object memory(out.key("memory"));
+  memory.add("bytes", survey.memory_bytes[node])
+      .add("buffer_bytes", plant.nodes()[node].buffer_bytes)
+      .add("port_buffer_bytes", port_buffer_bytes(plant.nodes()[node]));
+  memory.objects("ports", ports, [&](Object& entry, ResourceIndex port) {
+    const std::span all(holders.at(port));
+    add_resource(entry, plant, port);
+    entry.add("bytes", survey.queue_bytes[port]).add("chains", all.size());
+    entry.list("largest", all.first(std::min(all.size(), kMostNamed)), [](const auto& one) { return one.second; });
   });
 }
 
@@ -98,6 +134,8 @@ void answer_part(Call& call, const ledger::Tables& tables, std::optional<PartInd
     if (!is_link_part(*part)) add_node(out, plant, plant.nodes()[index_of_part(*part)]);
     out.add("slot_us", plant.timing().slot_us);
     add_slots(out, plant, *part, chains);
+    if (!is_link_part(*part) && plant.is_passive(index_of_part(*part)) && plant.has_segments())
+      add_memory(out, *call.context.surveys.recent(tables), index_of_part(*part), chains);
     out.list("chains", chains, std::mem_fn(&Chain::id));
     if (!is_link_part(*part)) add_programs(out, tables, tables.programs->on(index_of_part(*part)));
   }));

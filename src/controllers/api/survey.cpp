@@ -35,6 +35,7 @@ class Surveys::Books {
       if (touched_[part]) survey_.loads[part] = load_of_part(part);
     }
     touched_.assign(touched_.size(), false);
+    if (plant()->has_segments()) note_memories();
     survey_.revision = tables.revision;
     return survey_;
   }
@@ -51,6 +52,20 @@ class Surveys::Books {
         occupancy_.release(*holding.grant);
       }
       for (const Hop& hop : holding.grant->hops) touched_[part_of(hop.resource)] = true;
+    }
+  }
+
+  // A grant lengthens the queues after its own too, so any of them may have changed.
+  void note_memories() {
+    survey_.queue_bytes.assign(plant()->resource_bound(), 0);
+    survey_.memory_bytes.assign(plant()->nodes().size(), 0);
+    for (NodeIndex node = 0; node < plant()->nodes().size(); ++node) {
+      if (!plant()->is_passive(node)) continue;
+      for (const Plant::Port& port : plant()->ports(node)) {
+        const Queues::Fill fill = occupancy_.levels().queues().fill(port.out);
+        survey_.queue_bytes[port.out] = fill.memory_bytes;
+        if (fill.rate > 0) survey_.memory_bytes[node] = fill.switch_memory_bytes;
+      }
     }
   }
 

@@ -38,8 +38,10 @@ Load load_of(const Slots& slots, std::int32_t capacity) {
 struct Survey {
   Revision revision = 0;
   PlantPtr plant;
-  std::vector<Load> loads;            // by part; a link has the figures of its fuller direction
-  std::vector<std::int32_t> sources;  // by node: the chains that are not over, each at its first source
+  std::vector<Load> loads;                 // by part; a link has the figures of its fuller direction
+  std::vector<std::int32_t> sources;       // by node: the chains that are not over, each at its first source
+  std::vector<std::int64_t> queue_bytes;   // by resource: the most that can wait in a passive switch's port
+  std::vector<std::int64_t> memory_bytes;  // by node: the same for all its ports together
 };
 
 // Makes each survey from the last, by booking only the grants that differ. For any thread.
