@@ -92,6 +92,17 @@ class Schedule(unittest.TestCase):
                           stdin=json.dumps([real, graph]))
         self.assertEqual(report["refused_by_reason"], {"no_room": 1, "impossible": 1})
 
+    def test_a_refusal_names_the_profile_that_was_measured_too_briefly(self):
+        """N2782"""
+        layout = harness.plant(jitter={"one-second": {"table": [[100, 0.1], [1500, 0.004]]}})
+        for node in layout["nodes"]:
+            node["pauses"] = "one-second"
+        self.plant.write_text(json.dumps(layout))
+        report = run_json("schedule", self.plant, "-", stdin=json.dumps(harness.chain("c", deadline_us=500_000)))
+        refusal, = report["refusals"]
+        self.assertEqual(refusal["reason"], "impossible")
+        self.assertIn("the profile one-second ends at a chance of 0.004", refusal["message"])
+
     def test_an_export_gets_its_grants_back_and_chain_files_come_on_top(self):
         run_json("generate", self.dir, "--edge-nodes", 8, "--chains", 120, "--seconds", 0)
         first = self.schedule()

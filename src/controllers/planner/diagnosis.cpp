@@ -154,11 +154,27 @@ class Diagnosis {
          .field = "deadline_us"});
   }
 
+  // A table's last chance is one that no wait removes, and each hop with that table adds it.
   Refusal unprovable() {
-    return {.reason = Reason::impossible,
-            .message =
-                fmt::format("the jitter on its way is too likely to be unbounded for a max_miss of {}", spec_.max_miss),
-            .field = "max_miss"};
+    Refusal refusal{.reason = Reason::impossible,
+                    .message = fmt::format("the jitter on its way is too likely to be unbounded for a max_miss of {}",
+                                           spec_.max_miss),
+                    .field = "max_miss"};
+    Spec modest = spec_;
+    modest.max_miss = 1;
+    const Route* route = any_route(modest);
+    if (route == nullptr) return refusal;
+    std::vector<const Transit*> transits;
+    const Topology& topology = search_.topology();
+    for (const Leg& leg : *route) transits.push_back(&topology.transits()[topology.transit_after(leg.resource)]);
+    const Transit& worst = *std::ranges::max(transits, {}, &Transit::floor);
+    if (worst.exponential() || worst.floor() == 0) return refusal;
+    const auto hops =
+        std::ranges::count_if(transits, [&](const Transit* one) { return &one->jitter() == &worst.jitter(); });
+    refusal.message += fmt::format(
+        "; the profile {} ends at a chance of {:g}, on {} of its hops, and a longer measurement would lower that",
+        worst.jitter().name, worst.floor(), hops);
+    return refusal;
   }
 
   // Takes the demands away one by one, to find the one that no route can meet.
