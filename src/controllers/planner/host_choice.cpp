@@ -20,6 +20,7 @@ constexpr double kPriceWeight = 20;
 constexpr double kMemoryWeight = 10;
 constexpr double kAgentWeight = 5;
 constexpr double kMixingCost = 3;
+constexpr double kEmptyHostCost = 6;
 constexpr double kSecondHostCost = 2;
 // Of all combinations together. Each costs a whole search, which takes the longer the more ends a graph has.
 constexpr std::size_t kMostStretchesToTry = 64;
@@ -29,13 +30,14 @@ std::int64_t speed_of(const Plant& plant, const Stretch& stretch) {
   return mbps(std::ranges::min(stretch.links, {}, mbps));
 }
 
-// A source's stage mostly runs on its host. Jobs of one period pack well there, and leave the empty hosts to other
-// periods.
+// A source's stage mostly runs on its host. Jobs of one period pack well there. An empty host is the dearest, since a
+// long job there may take the last lane that a short period could have.
 double cost_of_mixing(const Plant& plant, const Bookings& bookings, const Spec& spec, NodeIndex host) {
   const std::int32_t home = plant.capacity(node_resource(host)) > 0 ? bookings.home_period(host) : 0;
   const std::int32_t own = spec.period_us / plant.timing().slot_us;
   if (home == own) return 0;
-  return home > 0 && std::max(home, own) % std::min(home, own) == 0 ? kMixingCost / 2 : kMixingCost;
+  if (home == 0) return kEmptyHostCost;
+  return std::max(home, own) % std::min(home, own) == 0 ? kMixingCost / 2 : kMixingCost;
 }
 
 double cost_of_agent(const Bookings& bookings, NodeIndex host) {
@@ -138,7 +140,8 @@ bool is_closed(const Plant& plant, const Marks& marks, const Stretch& stretch) {
 
 std::optional<AgentOverload> overloaded_host(const Plant& plant, const Bookings& bookings, const Spec& spec,
                                              const Stretches& stretches) {
-  if (!spec.attached || !bookings.booked_for(chain_key(spec.id)).empty()) return std::nullopt;
+  // A pair that seeks its lost standby is tried again and again, and its routes count its turns anew anyway.
+  if (!spec.attached || (!spec.standby && !bookings.booked_for(chain_key(spec.id)).empty())) return std::nullopt;
   const Machines& machines = bookings.attached().machines;
   for (const Stretch& stretch : stretches) {
     AgentWork work = bookings.occupancy().agent_loads().work_at(stretch.host, machines);

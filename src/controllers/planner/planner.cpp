@@ -117,10 +117,15 @@ class Planner::Impl {
         std::ranges::count(earlier, nullptr) == std::ssize(earlier) && !options.is_out && options.may_lack.empty();
     search_.segments().set_needs_headroom((is_newcomer || options.leaves_headroom) && has_many_devices_);
     search_.ports().set_spares_memory(is_newcomer && has_many_devices_);
+    search_.ports().forget_causes(spec);
     if (!paces.empty() && !options.twin && options.protects.empty()) {
       PlanOptions quick = options;
       quick.explain = false;
-      if (Plan plan = plan_at_paces(spec, quick, paces); std::holds_alternative<Grants>(plan)) return plan;
+      // A higher rate gains a message of one frame no time.
+      const auto is_picture = [&](const Source& source) { return source.bytes > plant_->layout().packets.mtu; };
+      const bool tries_again = options.explain || std::ranges::any_of(sources_of(spec), is_picture);
+      if (Plan plan = plan_at_paces(spec, quick, paces); std::holds_alternative<Grants>(plan) || !tries_again)
+        return plan;
     }
     for (CameraPace& pace : paces) pace.may_rise = true;
     Plan plan = plan_at_paces(spec, options, std::move(paces));
@@ -139,6 +144,7 @@ class Planner::Impl {
         (refusal.reason != Reason::search_gave_up && refusal.reason != Reason::impossible))
       return;
     search_.segments().set_needs_headroom(false);
+    search_.ports().forget_causes(spec);
     if (std::holds_alternative<Grants>(plan_at_paces(spec, {.explain = false}, {})))
       refusal = lack_of_headroom(spec, std::move(refusal));
   }
@@ -146,7 +152,6 @@ class Planner::Impl {
   Plan plan_at_paces(const Spec& spec, const PlanOptions& options, std::vector<CameraPace> paces) {
     search_.waits().keeps_pace = !paces.empty() && !paces.front().may_rise;
     search_.segments().keep_paces(std::move(paces));
-    search_.ports().forget_causes(spec);
     const GrantPtr& twin = options.protects.empty() ? options.twin : options.protects.front();
     std::optional<Refusal> best;
     HostChoices choices = twin ? HostChoices{{stretches_of(*plant_, *twin)}} : choices_of_hosts(spec, options.was_on);
@@ -176,7 +181,7 @@ class Planner::Impl {
 
   // It takes no search to tell.
   bool is_full(const Spec& spec, const Stretches& stretches) {
-    return search_.ports().shortage_on(spec, stretches) ||
+    return search_.ports().shortage_on(spec, stretches, search_.segments().paces()) ||
            overloaded_host(*plant_, search_.bookings(), spec, stretches);
   }
 
@@ -202,7 +207,8 @@ class Planner::Impl {
     if (!has_many_devices_ || !is_whole(options) || !std::ranges::all_of(choices.sets, is_short)) return std::nullopt;
     use_hosts(spec, choices.sets.front());
     if (!plan_when_empty(spec)) return std::nullopt;
-    if (const std::optional<Shortage> shortage = search_.ports().shortage_on(spec, choices.sets.front()))
+    if (const std::optional<Shortage> shortage =
+            search_.ports().shortage_on(spec, choices.sets.front(), search_.segments().paces()))
       return refuse_at_port(search_, *shortage, false);
     const std::optional<AgentOverload> overload =
         overloaded_host(*plant_, search_.bookings(), spec, choices.sets.front());

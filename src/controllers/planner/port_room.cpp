@@ -126,14 +126,15 @@ std::optional<Obstacle> PortRoom::obstacle_to(const Grant& grant, Effort& effort
   return obstacle;
 }
 
-std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, std::span<const Stretch> stretches) {
+std::optional<Shortage> PortRoom::shortage_on(const Spec& spec, std::span<const Stretch> stretches,
+                                              std::span<const CameraPace> paces) {
   last_shortage_.reset();
   levels_ = &bookings_.levels();
   const Slots period = spec.period_us / plant_.timing().slot_us;
   std::vector<Flow> flows;
   std::vector<ResourceIndex> links;
   for (const Stretch& stretch : stretches) {
-    std::optional<Flow> flow = least_flow_on(spec, stretch);
+    std::optional<Flow> flow = least_flow_on(spec, stretch, paces);
     const auto [known, is_new] = shortages_.try_emplace({stretch.links.begin(), stretch.links.end()});
     if (is_new && flow) known->second = shortage_for(*flow, period);
     if (known->second) return known->second;
@@ -160,9 +161,11 @@ Shortage PortRoom::shortage_at(ResourceIndex port, const Queues::Fill& fill, std
   return {port, rate * period, excess > 0 ? std::max<std::int64_t>(rate - excess, 0) * period : 0};
 }
 
-std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& stretch) const {
+std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& stretch,
+                                            std::span<const CameraPace> paces) const {
   const NodeIndex sender = stretch.from_device ? stretch.device : stretch.host;
-  if (std::ranges::count(levels_->draws_of(chain_of(spec)), sender, &PortDraw::sender) > 0) return std::nullopt;
+  if (!stretch.from_device && std::ranges::count(levels_->draws_of(chain_of(spec)), sender, &PortDraw::sender) > 0)
+    return std::nullopt;
   const Micros slot_us = plant_.timing().slot_us;
   Slots time = deadline_slots(plant_, spec);
   for (const Stage& stage : is_line(spec) ? spec.stages : std::span<const Stage>())
@@ -171,7 +174,9 @@ std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& str
   const Message message =
       stretch.from_device ? sent_by(stretch.device) : std::ranges::find(sinks, stretch.device, &Sink::node)->from;
   const PacedMessage paced(paced_bytes(plant_, bytes_of(spec, message), false), full_frame(plant_));
-  const std::int64_t rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us);
+  std::int64_t rate = paced.least_rate(std::max<Slots>(time, 1), spec.period_us / slot_us);
+  if (const auto kept = std::ranges::find(paces, sender, &CameraPace::camera); kept != paces.end())
+    rate = std::max(rate, kept->rate);
   if (rate >= INT32_MAX) return std::nullopt;
   Flow flow{.first = {.sender = sender,
                       .message = message,
@@ -190,10 +195,15 @@ std::optional<Flow> PortRoom::least_flow_on(const Spec& spec, const Stretch& str
 
 // It moves no level, so it costs one look at each port.
 std::optional<Shortage> PortRoom::shortage_for(const Flow& flow, Slots period) {
+  const std::span<const PortDraw> booked = levels_->draws_of(request_);
   PortDraw draw = flow.first;
   for (const Flow::Leg& leg : flow.legs) {
     std::tie(draw.port, draw.rate) = std::tie(leg.port, leg.rate);
-    const Queues::Fill fill = levels_->within_allowances(leg.port, levels_->queues().fill_with(draw, {}));
+    const auto own = std::ranges::find(booked, draw.key(), &PortDraw::key);
+    const PortDraw shared = own == booked.end() ? PortDraw{} : *own;
+    PortDraw wider = draw;
+    wider.widen_to(shared);
+    const Queues::Fill fill = levels_->within_allowances(leg.port, levels_->queues().fill_with(wider, shared));
     if (!fits(draw, fill)) {
       note_cause(leg.port, fill);
       return shortage_at(leg.port, fill, draw.rate, period);

@@ -8,6 +8,7 @@
 #include "model/levels.h"
 #include "model/refusal.h"
 #include "planner/bookings.h"
+#include "planner/camera_paces.h"
 #include "planner/effort.h"
 #include "planner/marks.h"
 
@@ -45,7 +46,8 @@ class PortRoom {
   [[nodiscard]] std::optional<Obstacle> obstacle_to(const Grant& grant, Effort& effort);
   // A port on one of the stretches that has no room at a rate below which no grant of the spec can go. Each stretch is
   // looked at once in a request. Where a search is likely to be in vain or dear, they are also tried together.
-  [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, std::span<const Stretch> stretches);
+  [[nodiscard]] std::optional<Shortage> shortage_on(const Spec& spec, std::span<const Stretch> stretches,
+                                                    std::span<const CameraPace> paces);
   // After a failed search. If a port on one of its stretches was the last to hold it up, that stretch counts as short
   // for the rest of the request. Other hosts of the chain's other ends would seldom help.
   void give_up_on(std::span<const Stretch> stretches);
@@ -76,8 +78,9 @@ class PortRoom {
   [[nodiscard]] ChainKey in_the_way_of(const Spec& request) const;
 
  private:
-  // None if the chain has booked something from its sender, which may be shared.
-  [[nodiscard]] std::optional<Flow> least_flow_on(const Spec& spec, const Stretch& stretch) const;
+  // None if the chain has booked something from a host, whose pacer may be shared. A camera's pacer always is.
+  [[nodiscard]] std::optional<Flow> least_flow_on(const Spec& spec, const Stretch& stretch,
+                                                  std::span<const CameraPace> paces) const;
   [[nodiscard]] std::optional<Shortage> shortage_for(const Flow& flow, Slots period);
   [[nodiscard]] std::optional<Shortage> shortage_in_trial(std::span<const Flow> flows, Slots period);
   void find_shared_pacers(const Spec& spec, SearchFilter filter);
