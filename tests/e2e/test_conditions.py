@@ -1,6 +1,7 @@
 """No request slips past its condition or its token, nothing in it is ignored, and no idle client stops a controller."""
 import os
 import resource
+import select
 import socket
 import time
 import urllib.parse
@@ -117,6 +118,15 @@ class Conditions(harness.TestCase):
 
 
 class Descriptors(harness.TestCase):
+    def test_n2594_nobody_is_turned_away_for_a_late_greeting_while_files_are_left(self):
+        cluster = self.start(controllers=1, agents=1)
+        resource.prlimit(cluster.controller(0)["pid"], resource.RLIMIT_NOFILE, (800, 800))
+        host, port = cluster.manifest["members"].rsplit(":", 1)
+        first, *_, last = [self.enterContext(socket.create_connection((host, int(port)))) for _ in range(300)]
+        last.shutdown(socket.SHUT_WR)
+        self.assertEqual(last.recv(1), b"")  # so all have been accepted
+        self.assertEqual(select.select([first], [], [], 0)[0], [])
+
     def test_idle_connections_leave_the_store_its_files(self):
         cluster = self.start(controllers=1, agents=1)
         pid, limit = cluster.controller(0)["pid"], 200

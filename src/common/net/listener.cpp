@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/read.hpp>
 #include <map>
+#include <utility>
 
 #include "net/accept.h"
 #include "net/greeting.h"
@@ -41,10 +42,13 @@ class Listener::Acceptor : public std::enable_shared_from_this<Acceptor> {
   void hear_greeting(tcp::socket accepted) {
     const std::chrono::microseconds limit(Limits{}.handshake_us);
     auto newcomer = std::make_shared<Newcomer>(std::move(accepted), asio::steady_timer(socket.get_executor(), limit));
-    // Members greet at once, so those that have been silent for longest make way for them.
+    // Members greet soon, so those that have been silent for longest make way for them. But a member that is turned
+    // away dials again, and turns away the next. So that waits until files run short. A new one is the lowest free one.
     const std::uint64_t number = arrivals_++;
     silent_.emplace(number, newcomer);
-    if (silent_.size() > open_file_limit() / 4) silent_.extract(silent_.begin()).mapped()->patience.cancel();
+    const std::size_t quarter = open_file_limit() / 4;
+    if (silent_.size() > quarter && std::cmp_greater(newcomer->socket.native_handle(), 3 * quarter))
+      silent_.extract(silent_.begin()).mapped()->patience.cancel();
     newcomer->patience.async_wait([self = shared_from_this(), newcomer, number](const error_code&) {
       self->silent_.erase(number);
       error_code ignored;
