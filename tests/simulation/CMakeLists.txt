@@ -216,6 +216,12 @@ if(NOT SANITIZE)
   target_link_libraries(planted_endless_relay PRIVATE GTest::gtest_main)
   add_test(NAME simulation.catches_endless_relay COMMAND planted_endless_relay)
   set_tests_properties(simulation.catches_endless_relay PROPERTIES PASS_REGULAR_EXPRESSION "2 \\* at_rest")
+  # The same for a network that is late.
+  add_planted_program(hasty_postcards net/postcard.cpp "std::max(2 * took_us," "std::max(0 * took_us,")
+  target_sources(planted_hasty_postcards PRIVATE slow_network_test.cpp)
+  target_link_libraries(planted_hasty_postcards PRIVATE GTest::gtest_main)
+  add_test(NAME simulation.catches_hasty_postcards COMMAND planted_hasty_postcards)
+  set_tests_properties(simulation.catches_hasty_postcards PROPERTIES PASS_REGULAR_EXPRESSION "stays full")
   plant_bug(stale_read controller/reads.cpp "log_.barrier(" "std::invoke(" "a stale" ${quick})
   plant_bug(no_quarantine replica/core.cpp "damaged_(stored.hard_state.damaged)"
             "quarantined_(false), damaged_(stored.hard_state.damaged)" "replicas disagree"

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "job_pool/pool.h"
+#include "protocol/lone_messages.h"
 #include "replica/tally.h"
 
 namespace hollowmere::simulation {
@@ -10,6 +11,7 @@ namespace {
 constexpr Micros kHop = 150;  // to a client or an agent; constant, so that a connection keeps its order
 constexpr Micros kConnectTimeout = kSecond;
 constexpr Micros kRetransmit = 200 * kMillisecond;
+constexpr int kOnTheStream = 2;  // packets for a frame that is no postcard, with its acknowledgement
 
 std::size_t size_of(const feed::Arrival& arrival) {
   if (arrival.heartbeat) return encode(*arrival.heartbeat).size();
@@ -33,6 +35,7 @@ Controllers::Controllers(World& world, const Mix& mix, std::uint32_t members, co
       handshake_time_(mix.has(Feature::slow_handshakes) ? world.spread(3 * kMillisecond, 400 * kMillisecond) : 0),
       time_for_a_frame_(mix.has(Feature::busy_controllers) ? world.spread(100, 2 * kMillisecond) : 0),
       time_for_an_entry_(mix.has(Feature::busy_controllers) ? world.spread(100, 2 * kMillisecond) : 0),
+      network_busy_until_(members),
       shells_(members),
       notes_(members) {
   group.seed(0, Tally::kLineage, bytes_of(ledger::encode_tables(ledger::genesis(plant, Tally::kLineage.epoch))));
@@ -120,8 +123,14 @@ void Controllers::cut_from_agents_for(Member member, Micros duration) {
   });
 }
 
-void Controllers::to_session(const Session& session, Input input) {
-  world_.after(kHop, [this, session, input = std::move(input)]() mutable {
+Micros Controllers::wait_on_network(Member member, int packets) {
+  Micros& until = network_busy_until_[member];
+  until = std::max(until, world_.now()) + packets * time_for_a_packet_;
+  return until - world_.now();
+}
+
+void Controllers::to_session(const Session& session, int packets, Input input) {
+  world_.after(kHop + wait_on_network(session.member, packets), [this, session, input = std::move(input)]() mutable {
     if (group[session.member].process.life() != session.life || !passes(session.member, session.id)) return;
     shells_[session.member].unread[session.id].push_back(std::move(input));
     read_sockets(session.member);
@@ -176,15 +185,18 @@ void Controllers::shake_hands(Member member) {
 }
 
 void Controllers::send(const Session& session, std::string frame) {
+  const bool is_postcard = protocol::is_lone_beat(frame);
+  if (is_postcard && !on_beat(session)) return;
   bytes_in_ += frame.size();
-  to_session(session, [this, id = session.id, frame = std::move(frame)](Shell& shell, Micros now) {
+  const int packets = is_postcard ? 1 : kOnTheStream;
+  to_session(session, packets, [this, id = session.id, frame = std::move(frame)](Shell& shell, Micros now) {
     const auto admits = [](const protocol::Hello&) { return true; };
     world_.require(shell.intake.take(id, frame, admits, shell.outlet, host_time(now)), "an agent floods a controller");
   });
 }
 
 void Controllers::hang_up(const Session& session) {
-  to_session(session, [id = session.id](Shell& shell, Micros /*now*/) {
+  to_session(session, kOnTheStream, [id = session.id](Shell& shell, Micros /*now*/) {
     shell.sessions.erase(id);
     shell.intake.close(id);
   });
@@ -215,11 +227,15 @@ void Controllers::turn(Member member) {
   host.replica->applier_ran(host.process.now());
   if (outbox.hurry) host.replica->hurry(host.process.now());
   for (auto& [peer, bytes, is_bulk] : outbox.to_peers) {
-    group.carry(member, peer, [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {
-      bytes_in_ += bytes->size();
-      take_time_for(peer, bytes->size());
-      shells_[peer].core->on_peer(member, controller::read_envelope(*bytes).value(), group[peer].process.now());
-    });
+    const auto carry = [this, member, peer = peer, bytes = bytes_of(std::move(bytes))] {
+      group.carry(member, peer, [this, member, peer, bytes] {
+        bytes_in_ += bytes->size();
+        take_time_for(peer, bytes->size());
+        shells_[peer].core->on_peer(member, controller::read_envelope(*bytes).value(), group[peer].process.now());
+      });
+    };
+    const Micros wait = wait_on_network(member, 0) + wait_on_network(peer, 0);
+    wait > 0 ? world_.after(wait, carry) : carry();
   }
   if (outbox.judge) {
     host.process.give_after(host.process.noise_for("judge").spread(20, kMillisecond),
@@ -266,7 +282,9 @@ void Controllers::publish(Member member, controller::Outbox& outbox) {
   const auto tell = [&](controller::SessionId id, std::optional<std::string> frame) {
     const auto found = shell.sessions.find(id);
     if (found == shell.sessions.end() || !passes(member, id)) return;
-    world_.after(kHop, [on_frame = found->second, frame = std::move(frame)]() mutable { on_frame(std::move(frame)); });
+    const Micros wait = wait_on_network(member, frame && protocol::is_lone_ack(*frame) ? 1 : kOnTheStream);
+    world_.after(kHop + wait,
+                 [on_frame = found->second, frame = std::move(frame)]() mutable { on_frame(std::move(frame)); });
   };
   const HostTime now = host_time(group[member].process.now());
   for (const feed::WelcomePtr& welcome : feed::take_welcomes(outbox.to_agents)) make_tables(member, welcome);

@@ -35,6 +35,10 @@ class Controllers final : public Tenant {
 
   // What a controller's thread takes for what agents and other controllers say. So more of that makes it later.
   void set_time_for_a_kilobyte(Micros time) { time_for_a_kilobyte_ = time; }
+  // What a controller's network takes for each frame from or to an agent. Other controllers' messages wait behind them.
+  void set_time_for_a_packet(Micros time) { time_for_a_packet_ = time; }
+  // Puts so many more on it. Returns how long it takes until all have passed.
+  Micros wait_on_network(Member member, int packets);
   // All that they have sent to any controller, outside the log.
   [[nodiscard]] std::size_t bytes_in() const { return bytes_in_; }
 
@@ -64,6 +68,8 @@ class Controllers final : public Tenant {
   [[nodiscard]] const Record& record() const { return record_; }
 
   Group group;
+  // Plays the postcards. A lone beat is left out if it returns false.
+  std::function<bool(const Session&)> on_beat = [](const Session&) { return true; };
 
  private:
   struct Planner {
@@ -93,7 +99,7 @@ class Controllers final : public Tenant {
   };
 
   bool passes(Member member, controller::SessionId session);
-  void to_session(const Session& session, Input input);
+  void to_session(const Session& session, int packets, Input input);
   void read_sockets(Member member);
   void read_arrivals(Member member);
   void take_time_for(Member member, std::size_t bytes);
@@ -114,6 +120,8 @@ class Controllers final : public Tenant {
   Micros time_for_a_frame_;
   Micros time_for_an_entry_;
   Micros time_for_a_kilobyte_ = time_for_a_frame_;
+  Micros time_for_a_packet_ = 0;
+  std::vector<Micros> network_busy_until_;
   std::size_t bytes_in_ = 0;
   std::vector<Shell> shells_;
   std::vector<delivery::Checkpoint> notes_;  // on each one's disk
