@@ -79,7 +79,17 @@ was compiled without `HOLLOWMERE_SOURCE_DIR`. The hash covers the program, its a
 | Shorter stacks for ASan's allocations | 22.6 s against 21.1. |
 | No check of use after return | 10.4 s against 21.1, but that is a check less. |
 
-The last row shows where a warm run's time now is: each call of a small function pays for ASan's fake stack. Try `-O2` or `-finline-small-functions` for that build next.
+The last row shows where a warm run's time now is: each call of a small function pays for ASan's fake stack. I guessed that inlining would make that build three times as quick, and built the whole simulation with `-O2`.
+Both programs then ran side by side on a busy machine. These are processor seconds:
+
+| | Release | ASan at `-Og` | ASan at `-O2` |
+|---|---|---|---|
+| Three mixed seeds, twice | 5.6 | 65; 73 | 50; 60 |
+| Two passive seeds | | 115 | 87 |
+
+That gains a fifth to a quarter, and compiling only the simulation took 6,500 s. A change of a common header would lose more than the tests gain, so `-Og` stays.
+An inlined function's variables still have their red zones poisoned at each call, which is why `AgentWork::add` took 16% at `-O2`. What stands in the way of 15 minutes after a change of the code is that factor of twelve:
+only fewer seeds under ASan, or a check less, would remove it. The same profile found a real cost of the product, `pacers_wake_ups`, which built a whole `Node` at each call and took 4 to 7% of seeds with attached chains.
 
 ## Chance
 
