@@ -550,3 +550,4 @@ So this machine is slower, and the timing overstates by how much. One of those s
 **The questions, written before the run.** How many packets a second can one of these machines take, and is a full tunnel a delay or a loss? What do 3,140 agents send as they collapse, and why does each leave its controller?
 On the hosted campus, where do a load, a slow change and a lost room wait, and what pauses would `measure-host` have a user declare? One machine has no such network, and a smaller plant does not fill it.
 **The question for a second cluster, written before the run:** do the 3,140 stay up once late answers bring no more packets, and what does the mend of the tallies gain by itself?
+**For a third:** do frames that go late during a trial end the long gaps, and do shorter searches bring a room within its two seconds? What is on time if the plant declares what these machines do?
