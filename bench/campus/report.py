@@ -184,8 +184,9 @@ class Phase:
         for at, event in self.events:
             if event["state"] in ("revoked", "retired"):
                 ends[event["id"]].append(at)
+        over = {status["id"] for status in self.record["first"] if status["state"] == "revoked"}
         spans = defaultdict(list)
-        for row in (row for machine in sinks for row in machine["rows"] if row[1] == "span"):
+        for row in (row for machine in sinks for row in machine["rows"] if row[1] == "span" and row[2] not in over):
             spans[row[2]].append((int(row[5]) / 1e6, int(row[6]) / 1e6))
         droughts = [(round(end - begin), chain) for chain, own in spans.items()
                     for (_, begin), (end, _) in pairwise(sorted(own) + [(self.record["until"], 0)])
