@@ -549,5 +549,86 @@ So this machine is slower, and the timing overstates by how much. One of those s
 
 **The questions, written before the run.** How many packets a second can one of these machines take, and is a full tunnel a delay or a loss? What do 3,140 agents send as they collapse, and why does each leave its controller?
 On the hosted campus, where do a load, a slow change and a lost room wait, and what pauses would `measure-host` have a user declare? One machine has no such network, and a smaller plant does not fill it.
+
 **The question for a second cluster, written before the run:** do the 3,140 stay up once late answers bring no more packets, and what does the mend of the tallies gain by itself?
 **For a third:** do frames that go late during a trial end the long gaps, and do shorter searches bring a room within its two seconds? What is on time if the plant declares what these machines do?
+
+All had the 104 machines of [the earlier runs](#the-hosted-campus-on-separate-machines), new ones each time. The builds had counters added, which were not kept: of each kind of message, of each reason to leave a controller or to defer a request, and of each planner's jobs.
+
+### What the network can take
+
+A plain echo of 80 bytes went from 100 machines to one, for 3 s at each rate.
+
+| Packets a second, each way | 10,000 | 40,000 | 60,000 | 80,000 | 120,000 |
+|---|---|---|---|---|---|
+| Median round trip in the last second, ms | 2 | 6 | 9 | 24 | 474, and growing by 170 a second |
+
+**So the limit is about 100,000, and beyond it packets wait and are not lost.** A controller that lost 5 to 25% of its time to other tenants was full at 45,000 to 65,000. Echoes from the agents' machines then took 1 to 3.5 s, and those from an idle machine 25 ms, so each pair has its own queue.
+The agents' own machines were never full.
+
+### Why 3,140 agents collapsed (N2765)
+
+Both starts of ca5eda56 collapsed, though no thread of a controller was full.
+
+| Sent by all agents in a second | Once mended | Collapsed |
+|---|---|---|
+| Beats to their own controller | 31,000 | 31,000 |
+| Beats to the others | 9,500 | 12,000 to 27,000 |
+| Empty postcards beside a beat on the stream | None | 15,000 to 46,000 |
+| Tallies | 4,900 | 6,000 to 20,000 |
+| Subscriptions | 65 to 335 | 50 to 1,700 |
+| Dials | None | Up to 1,700 |
+
+1. A reply that took over 30 ms ended the trust in postcards. A beat then cost five packets, and not two.
+2. The followers' pings to the leader took over 300 ms, so both offered no service. That was the reason for most moves, and silence for most others.
+3. Their agents went to the leader, whose network then stayed full. The followers' machines answered echoes in 1 ms meanwhile.
+4. [The counts were asked for again and again](bugs/n2980-all-agents-asked-again.md).
+
+We had guessed the tunnel, but took the postcards themselves for the suspect. The cost was in giving them up. The second cluster tried the mends in turn, and watched each start for 45 s.
+
+| | First seen all healthy, s | Fewest healthy from 25 s on | A read then, median, ms |
+|---|---|---|---|
+| ca5eda56, on the first cluster | 4.5; 10.5 | **44; 1,571** | 675; 464 |
+| With the tallies' repeats mended | 2.5 | **666** | 704 |
+| And with late answers that bring no more packets (9771d703) | 2.5; 2.5; 4.5 | 3,140; 3,140; 3,140 | 7; 6; 7 |
+
+### Where the hosted campus waited (N2766)
+
+Both runs had one plant and 275 s of changes. **The second's machines were much noisier:** in the load its leader lost 35% of its time against 3%, and the agents' machine at the 90% lost 33% against 16%.
+
+| | ca5eda56 | With late frames in trials, and brief searches |
+|---|---|---|
+| Load: until all run, s | 10.1 | **44** |
+| A room: half of those with a place run; the last is revoked, s | 1.32; 1.73 | 0.88; 1.79 |
+| Its chains past 2 s | 7 of 852 | 0 of 775 |
+| With the leader | 203 of 886 | **562 of 826** |
+| Two rooms, 0.5 s apart: the last is revoked, s from the first | 4.59 | 2.76 |
+| A change's wait at p99, s | 9.6 | 6.5 |
+| Times that a chain had no result for 20 s | 36 | 0 |
+| Real frames on time, with no fault | 96.4% | 96.6% |
+| Of their misses, `jitter` | 21% | 2% |
+
+| Job | What the counters showed | Kind |
+|---|---|---|
+| The first load | Each controller planned with 0.3 to 1.2 cores. Its planners took 1.6 to 2.4 only to follow the bookings, each on its own copy. | More work |
+| The second load | It stood still for 4 to 6 s at a time. Any silence that the ledger does not know yet held every put, and on starved hosts one began before the last had ended. Some 250 puts at one controller waited 6.5 s, and were then deferred again (N2981). | Waiting for others |
+| Slow changes, first run | Retirements were prompt. Puts were deferred for displaced chains anywhere in the plant, and noise displaced 10 to 100 every few seconds. We had suspected the paused controller, which was wrong. | Waiting for others |
+| A room, first run | One job of a repair planner took 0.6 s, and 1.3 s with two rooms. At rest they spent 0.9 cores on escapes, in jobs of up to 0.8 s, so a failure first waited for those. | More work |
+| All controllers restart | Handshakes took 1.8 cores of each for 2 s, beside the replay of the log into every planner. | More work |
+| The long gaps (N2764) | Seven of the eight that we read lasted just as long as a trial: of an escape, of a move or of a repair. The eighth's only grant stayed `untested`. Such grants kept to their booked times, which this network always misses. | A wrong rule |
+
+### If the plant declares these machines
+
+**The generated plant does not:** it gives a server 0.1 to 1.5 ms of jitter, and its cable 5 µs. `measure-host --pauses 265` ran on ten loaded machines. Their pauses were 0.2 to 8.7 ms at p99, and 6 to 63 ms at most.
+`run.py prepare --pauses` declares one such profile for every server.
+
+| Declared | Chains of 15,000 that `schedule` admits | A plan, mean ms |
+|---|---|---|
+| Nothing, live | 14,606 | |
+| The quietest machine's pauses | 13,210, and no loop of 4 ms | 3 |
+| The middle one's | 9,505, and no loop of 4 or 8 ms | 6 |
+| Those, and a round trip of 2 ms as delay and as the clocks' error | 8,289 | **48** |
+
+In the last row 1,820 searches gave up. The plans were timed on a busy machine. **So Hollowmere refuses the control loops on such machines, once it is told of them.**
+The 8,289 were then loaded on the third cluster, and 8,155 ran after 25 s. Over 110 s, **99.1% of their real frames were on time,** and 97.8 to 99.9% in each 5 s.
+Most of that gain is from the loops being left out: in the undeclared plant, the sinks of 40 ms had 99.2% of their results, and here 99.4%. These machines were also worse than the declared one, with pauses of over 100 ms. No profile of one machine holds for the next.
