@@ -88,10 +88,11 @@ TEST_F(EarlyStarts, AResultComesAsSoonAsItIsReadyAndInOrder) {
   }
 }
 
-TEST_F(EarlyStarts, AGrantOnTrialKeepsItsBookedTimes) {
+TEST_F(EarlyStarts, AGrantOnTrialGoesEarlyToo) {
   rig.send(job("c", 0, {40, 8, 1}, 70));
   rig.run(150 * kMs);
-  EXPECT_THAT(starts_of("c"), Each(testing::Ge(40 * kSlot)));
+  ASSERT_THAT(starts_of("c"), testing::Not(IsEmpty()));
+  EXPECT_THAT(starts_of("c"), Each(testing::Le(3 * kStep)));
 }
 
 // N2762: where every frame came a little late, the sink stayed untested, and so no frame was ever let through.
@@ -257,12 +258,12 @@ TEST_F(LateFrames, CondemnNoLinkThatTheyCross) {
   for (const carrier::LinkDelay& delay : carriers.reported.delays) EXPECT_FALSE(delay.is_missed);
 }
 
-TEST_F(LateFrames, OfAGrantOnTrialAreDropped) {
+TEST_F(LateFrames, OfAGrantOnTrialGoOnToo) {
   protocol::Install install = job("c", 0, {8, 4, 1}, 14);
   install.holding.is_candidate = true;
   admit(install);
   make_late("c", 2'000);
-  EXPECT_THAT(causes_of("c"), Each(Cause::overran));
+  EXPECT_THAT(causes_of("c"), Each(Cause::none));
 }
 
 TEST_F(LateFrames, AndEarlyOnesAreHeldUntilTheTimeThatTheSinkAsksFor) {

@@ -16,11 +16,11 @@ constexpr Micros kJob = 500;
 class LateTurns : public testing::Test, protected Works {
  protected:
   LateTurns() {
+    keep_booked_times(rig);
     GrantId id = 0;
     for (const auto& [chain, release_us] : {std::pair("a", 0), {"b", 0}, {"next", kJob}}) {
       ++id;
-      const Way way = in_booked_slots(
-          attached({.id = id, .generation = id, .chain = chain, .release_us = release_us, .bytes = 100}));
+      const Way way = attached({.id = id, .generation = id, .chain = chain, .release_us = release_us, .bytes = 100});
       admit(way, changed(way.install(0), [](Grant& grant, Spec& spec) {
               spec.stages[0].wcet_us = kJob;
               grant.hops[2].runs[0].count = 4;

@@ -169,6 +169,7 @@ TEST_F(RealMisses, ASinkThatHadAResultIsNamedBeforeTheDropOfAnotherCopy) {
 }
 
 TEST_F(RealMisses, ADroppedCopyIsNoMissIfAnotherCameInTime) {
+  keep_booked_times(rig);
   start(attached({.id = 2, .edge = kEdge2}).install(0));
   victim_us = (rig.plant_time() / kPeriod + 5) * kPeriod;
   delay_victim(kEdge1, {1'500});
@@ -186,7 +187,8 @@ TEST_F(RealMisses, AFilterCutsASeriesAtItsCycles) {
 
 TEST(MissesOfLargeFrames, ALostPartNamesItsLink) {
   Works works;
-  const Way way = in_booked_slots(attached({.bytes = 3'100}));
+  keep_booked_times(works.rig);
+  const Way way = attached({.bytes = 3'100});
   works.admit(way, changed(way.install(0), [](Grant& grant, Spec&) {
                 grant.hops[0].runs = {{0, 4, 1'500}};
                 grant.hops[1].runs = {{8, 2, 1'500}, {12, 2, 1'500}};

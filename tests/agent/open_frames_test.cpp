@@ -63,6 +63,7 @@ using OpenFramesWithWaits = WithAndWithoutWaits<OpenFrames>;
 INSTANTIATE_TEST_SUITE_P(, OpenFramesWithWaits, ::testing::Bool());
 
 TEST_P(OpenFramesWithWaits, TheFirstResultsAfterAMoveToAShorterDeadlineWaitOnlyForTheLastOldOne) {
+  keep_booked_times(rig);
   run_us = 4'000;
   spec = spec_of("c");
   spec.release_us = 9'000;

@@ -44,7 +44,8 @@ class RealFrames : public testing::TestWithParam<bool>, protected Works {
 INSTANTIATE_TEST_SUITE_P(Processes, RealFrames, testing::Bool());
 
 TEST_P(RealFrames, EachProgramIsCalledInItsTimeAndEveryResultCounts) {
-  admit(in_booked_slots(attached()));
+  keep_booked_times(rig);
+  admit(attached());
   rig.run(kSecond);
   EXPECT_THAT(misses(), IsEmpty());
   EXPECT_NEAR(rig.delivery().on_time, 99, 1);
@@ -124,8 +125,9 @@ TEST(RealDelay, SoIsOneThatIsOnlyALittleSlowerOnceThatCostsFrames) {
 // N1780
 TEST(RealDelay, SoIsOneThatIsLessThanAMillisecondSlower) {
   Works works(false);
-  works.admit(attached(), changed(in_booked_slots(attached()).install(0),
-                                  [](Grant& grant, Spec&) { grant.hops[2].runs[0].first -= 4; }));
+  keep_booked_times(works.rig);
+  works.admit(attached(),
+              changed(attached().install(0), [](Grant& grant, Spec&) { grant.hops[2].runs[0].first -= 4; }));
   const auto delay_to = [](const std::string& to) { return Micros{to == std::to_string(kEdge1) ? 750 : 0}; };
   works.rig.delay = [&](const Datagram& datagram) { return delay_to(datagram.to); };
   works.carriers.delays = [&](const Carriers::Sent& sent) { return std::vector<Micros>{delay_to(sent.to)}; };
@@ -295,6 +297,7 @@ TEST(RealSources, OneThatHasHadItsLastTurnDoesNotReleaseThatFrameAgain) {
 // The last link is between two agents here.
 TEST(RealSinks, ALongDeadlineLeavesNoSilenceAndWhatIsToldAsMissingCountsSo) {
   Works works;
+  keep_booked_times(works.rig);
   Way way = attached({.deadline_us = 50 * kPeriod});
   Install install = changed(way.install(0), [](Grant& grant, Spec& spec) {
     grant.hops.pop_back();
@@ -345,6 +348,7 @@ TEST(RealMoves, TheSinkSeesEachInstanceOnceWhateverThePhases) {
 // The camera has its turn at the old release until the ledger says that the new grant runs.
 TEST(RealMoves, AResultIsJudgedFromTheReleaseOfItsPictureWhicheverGrantBringsIt) {
   Works works;
+  keep_booked_times(works.rig);
   works.admit(attached());
   works.rig.run(100 * kMs);
   works.rig.fault(kEdge1, {Fault::Kind::silence, {"edge1"}});
@@ -719,9 +723,10 @@ TEST(RealFallbacks, TheKeptFramesOfAFailureThatLastsGoBeforeThoseOfOneThatIsOver
 
 TEST(RealStages, ATurnWhoseProcessHasGoneMustEndWithinItsOwnSlots) {
   Works works;
+  keep_booked_times(works.rig);
   works.carriers.answer = [](const auto&) { return Carriers::Answer{100}; };
-  works.admit(in_booked_slots(attached()));
-  const Way other = in_booked_slots(attached({.id = 2, .generation = 2, .chain = "d"}));
+  works.admit(attached());
+  const Way other = attached({.id = 2, .generation = 2, .chain = "d"});
   works.admit(other, changed(other.install(0), [](Grant& grant, Spec&) {
                 for (const int link : {0, 1, 3, 4}) ++grant.hops[link].runs.front().first;
               }));
@@ -818,10 +823,11 @@ TEST(LargeMessages, LeaveInTheirOwnSlotsAndSurviveReorderingAndRepeats) {
 TEST(LargeMessages, FitTheirSlotsWithAllTheirHeadersEvenAtOneFrameInEach) {
   constexpr std::int32_t kFrames = 15;
   Works works;
+  keep_booked_times(works.rig);
   works.rig.plant_offset += std::int64_t{1'800'000'000} * kSecond;
   works.rig.run(kSecond);
-  const Way way = in_booked_slots(
-      attached({.id = 1'000'000'000, .bytes = kFrames * (kFramePayload - kPacketHeaders), .deadline_us = 3 * kPeriod}));
+  const Way way =
+      attached({.id = 1'000'000'000, .bytes = kFrames * (kFramePayload - kPacketHeaders), .deadline_us = 3 * kPeriod});
   works.admit(way, changed(way.install(0), [](Grant& grant, Spec&) {
                 grant.books_headers = true;
                 grant.hops[0].runs = {{0, 16, 1'500}};

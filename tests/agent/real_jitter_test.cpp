@@ -20,7 +20,8 @@ constexpr Micros kSlot = 125;
 // The link into the edge node is late. The stage has a second chance 0.5 ms after its first.
 TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
   Works works;
-  works.admit(attached(), changed(in_booked_slots(attached()).install(0), [](Grant& grant, Spec&) {
+  keep_booked_times(works.rig);
+  works.admit(attached(), changed(attached().install(0), [](Grant& grant, Spec&) {
                 grant.hops[2].runs.push_back({20, 1, 1});
               }));
   for (const auto& [delay_us, slot] : {std::pair(900, 16), {1'200, 20}, {1'600, 0}}) {
@@ -38,7 +39,7 @@ TEST(RealJitter, ALateMessageTakesTheNextChanceOrIsDroppedAndCounted) {
     const auto delays = works.carriers.reported.delays;
     const auto last =
         std::find_if(delays.rbegin(), delays.rend(), [](auto& one) { return one.link == link_resource(1, false); });
-    EXPECT_EQ(last->jitter_us, delay_us - kSlot);
+    EXPECT_EQ(last->jitter_us, delay_us - kSlot + 1);  // with the skew
   }
   works.carriers.delays = [](const auto&) { return std::vector<Micros>{0}; };
   works.rig.run(400 * kMs);

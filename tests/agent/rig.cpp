@@ -63,7 +63,6 @@ Install Way::install(Micros at_us) const {
   spec.attached = attached;
   bind_to_chain(grant, spec);
   Install install{{id, generation, std::make_shared<Spec>(spec), std::make_shared<Grant>(grant)}, path, at_us};
-  install.holding.is_candidate = is_candidate;
   return install;
 }
 

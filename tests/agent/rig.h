@@ -35,7 +35,6 @@ struct Way {
   bool attached = false;
   int laps = 0;           // from sw1 round both edge nodes and back, before the rest
   NodeIndex sink = kPlc;  // or sw2
-  bool is_candidate = false;
 
   [[nodiscard]] protocol::Install install(Micros at_us) const;
   [[nodiscard]] protocol::BeginDuty duty(Micros from_us) const;

@@ -42,7 +42,6 @@ class Seats : public testing::TestWithParam<bool> {
                     .program = "p",
                     .priority = 9 - static_cast<std::int32_t>(ways.size()),
                     .attached = GetParam()});
-    if (keeps_booked_slots) ways.back() = in_booked_slots(ways.back());
     return ways.back();
   }
   void admit(const Way& way, const Install& grant) {
@@ -96,12 +95,11 @@ class Seats : public testing::TestWithParam<bool> {
   Rig rig;
   Carriers carriers{rig};
   std::vector<Way> ways;
-  bool keeps_booked_slots = false;
 };
 INSTANTIATE_TEST_SUITE_P(Attached, Seats, testing::Bool());
 
 TEST_P(Seats, FramesFillOneBatchAfterAnotherAndNoMoreThanTheLanesHold) {
-  keeps_booked_slots = true;
+  if (GetParam()) keep_booked_times(rig);
   seat(6, kEdge1);
   EXPECT_THAT(suffering(), Each(false));
   seat(1, kEdge1);
@@ -109,7 +107,7 @@ TEST_P(Seats, FramesFillOneBatchAfterAnotherAndNoMoreThanTheLanesHold) {
 }
 
 TEST_P(Seats, ABatchTakesItsLaneOnlyForAsLongAsItsFramesNeed) {
-  keeps_booked_slots = true;
+  if (GetParam()) keep_booked_times(rig);
   seat(5, kEdge1);
   occupy({kBatchStart + 6, 2, 1}, kEdge1);
   EXPECT_THAT(suffering(), Each(false));
@@ -138,6 +136,7 @@ TEST_P(Seats, ASecondGrantOfAChainBringsNoSecondFrame) {
 }
 
 TEST_P(Seats, FallbacksTakeTheFreeSeatsByPriorityAndHarmNoGrant) {
+  if (GetParam()) keep_booked_times(rig);
   for (int count = 0; count < 3; ++count) protect();
   seat(3, kEdge2);
   occupy({kBatchStart + 6, 2, 1}, kEdge2);

@@ -22,10 +22,10 @@ inline Way attached(Way way = {}) {
   return way;
 }
 
-// For tests of what happens in the booked slots themselves. No controller ends this grant's trial.
-inline Way in_booked_slots(Way way) {
-  way.is_candidate = true;
-  return way;
+// For tests of what happens in the booked slots themselves. Frames keep to those on a node whose clock is skewed.
+inline void keep_booked_times(Rig& rig) {
+  for (const NodeIndex node : {kCam, kSw1, kEdge1, kEdge2, kSw2, kPlc})
+    rig.fault(node, {Fault::Kind::skew, {rig.plant().nodes()[node].id}, {}, 1});
 }
 
 inline protocol::Install changed(protocol::Install install, const std::function<void(Grant&, Spec&)>& change) {

@@ -36,7 +36,7 @@ void Machine::obey(const std::vector<carrier::Order>& orders) {
       chains_[install->holding.id] = install->holding.grant->chain;
     core_.obey(order, process_.now());
   }
-  run();
+  most_late_us > 0 ? wake(process_.now()) : run();
 }
 
 void Machine::on_parcel(std::string from, std::string parcel) {
@@ -247,7 +247,8 @@ void Machine::deliver(const Program& sink, attachment::Result result) {
 
 void Machine::wake(Micros at) {
   if (at == kNever) return;
-  const Micros time = world_.now() + std::max<Micros>(1, at - process_.now());
+  const Micros late_us = most_late_us > 0 ? process_.noise_for("late").between(most_late_us / 2, most_late_us) : 0;
+  const Micros time = world_.now() + std::max<Micros>(1, at - process_.now()) + late_us;
   if (time >= wake_at_) return;
   wake_at_ = time;
   due_at_ = std::min(due_at_, std::max(at, process_.now()));

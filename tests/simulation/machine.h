@@ -51,6 +51,7 @@ class Machine final : private carrier::Host, private carrier::Network {
 
   std::function<void(const Sent&)> on_sent;
   std::function<void(const Called&)> on_call;
+  Micros most_late_us = 0;  // each wake-up comes between half of this and all of it late, which no profile declares
 
  private:
   struct Crew {

@@ -282,7 +282,9 @@ bool changes_hosts_in_time(bool camera_too, std::int32_t period_us) {
 TEST_P(Stints, ARepairIsInTimeWithAPeriodOfHalfASecond) { EXPECT_TRUE(changes_hosts_in_time(GetParam(), 500'000)); }
 
 TEST_P(Stints, ARepairIsInTimeWithAPeriodOfASecond) {
-  expected_failure("N1480", changes_hosts_in_time(GetParam(), 1'000'000));
+  const bool is_in_time = changes_hosts_in_time(GetParam(), 1'000'000);
+  if (GetParam()) return expected_failure("N1480", is_in_time);
+  EXPECT_TRUE(is_in_time);
 }
 
 TEST(FormerHost, StopsServingTheDevicesThoughItHearsNobody) {

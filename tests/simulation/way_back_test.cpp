@@ -169,6 +169,7 @@ TEST(ShorterDeadline, W15ItsFirstResultsAreOnTime) {
   for (const NodeIndex cell : {0, 1, 2}) plant.start_model("m", edge_of(cell));
   Spec slow = plant.line("press", "m");
   slow.deadline_us = 150'000;
+  slow.deliver_at_us = 100'000;  // or its results would come early
   slow.stages[0].wcet_us = 15'000;
   slow.stages.resize(3, slow.stages[0]);
   for (const NodeIndex cell : {0, 1, 2}) slow.stages[cell].on = {edge_of(cell)};

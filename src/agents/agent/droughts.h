@@ -9,9 +9,9 @@
 
 namespace hollowmere::agent {
 
-// The chains for which one program on one node has made no result of frame after frame. Streaks weighs who is to blame
-// for that. This only tells the fact, so neither a restart nor a pause of the camera ends it. `now` is the agent's own
-// clock.
+// The chains for which one program on one node has made or got no result of frame after frame. Streaks weighs who is to
+// blame for that. This only tells the fact, so neither a restart nor a pause of the camera ends it. `now` is the
+// agent's own clock.
 class Droughts {
  public:
   void add(const carrier::TurnEnd& turn, Micros now);

@@ -55,7 +55,7 @@ void ProgramWatch::note(const carrier::TurnEnd& turn, Micros local_us) {
       programs_.find({turn.program.node, static_cast<ProgramRole>(turn.program.role), turn.program.name});
   if (found == programs_.end()) return;
   State& state = found->second;
-  state.streaks.add(turn, local_us);
+  if (turn.program.role != attachment::Role::sink) state.streaks.add(turn, local_us);
   // The ledger hears of a program that has gone. One that keeps coming back looks ready to it.
   if (turn.kind != carrier::TurnEnd::absent || state.keeps_dying()) state.droughts.add(turn, local_us);
 }

@@ -86,6 +86,8 @@ struct SendMore {
   Flow::Held held;
   Send send;
   Micros lapses_us = kNever;  // from then on it is too late for the next hop's booking
+  Micros of_use_us = 0;       // and from then on for anything
+  bool is_unbooked = false;   // it has left its segment's pacer to the next message
   bool is_counted = false;    // among Counters::messages_sent
 };
 

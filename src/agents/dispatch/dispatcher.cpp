@@ -111,7 +111,7 @@ void Dispatcher::run(Arrive&& task) {
     lanes_.look_again();
     if (!forwarder_.joins().waits(frame)) continue;
     const Micros end_us = dataplane::turn_of(*flow, frame, table_.slot_us()).until_us;
-    agenda_.add(std::max(end_us, leeway_.may_go_late(frame) ? leeway_.of_use_until(*flow, frame, label.frame.hop) : 0),
+    agenda_.add(std::max(end_us, leeway_.of_use_until(*flow, frame, label.frame.hop)),
                 GiveUp{{frame, label.taken_us, 0, Content::no_frame}});
   }
 }
@@ -132,11 +132,11 @@ Depart Dispatcher::task_for(const Flow& flow, Message&& message, const Flow::Hel
   Depart task{.message = std::move(message), .held = held};
   task.pieces = pieces_of(flow, held, task.message.payload.size(), table_.slot_us());
   task.until_us = last_chance(flow, frame, frame.hop + 1, table_.slot_us());
-  task.of_use_us = leeway_.may_go_late(frame) ? leeway_.of_use_until(flow, frame, frame.hop + 1) : task.until_us;
+  task.of_use_us = Leeway::may_go_late(flow, frame) ? leeway_.of_use_until(flow, frame, frame.hop + 1) : task.until_us;
   if (task.message.is_idle()) task.until_us = task.of_use_us = deadline_of(flow, task.message.label);
   if (const Flow::Leg& leg = flow.legs[frame.hop]; leg.is_paced && leg.port->twin == nullptr) {
     task.until_us = last_packet_by(flow, frame, task.until_us, table_);
-    task.of_use_us = last_packet_by(flow, frame, task.of_use_us, table_);
+    task.of_use_us = std::max(task.of_use_us, task.until_us);
   }
   return task;
 }
@@ -148,7 +148,7 @@ void Dispatcher::hold(Flow& flow, Message message, const Flow::Held& held) {
 
 bool Dispatcher::takes_late(const Flow& flow, Message& message, std::uint32_t place, Micros at_us) {
   const Frame& frame = message.label.frame;
-  if (!leeway_.may_go_late(frame) || now_.plant > leeway_.of_use_until(flow, frame, place) ||
+  if (!Leeway::may_go_late(flow, frame) || now_.plant > leeway_.of_use_until(flow, frame, place) ||
       !dataplane::place_in_budget(flow, frame, 0, table_.slot_us()))
     return false;
   message.note_lapse(place, Fate::jitter, dataplane::last_chance_on(flow, frame, frame.hop, table_.slot_us()), at_us);
@@ -157,6 +157,7 @@ bool Dispatcher::takes_late(const Flow& flow, Message& message, std::uint32_t pl
 
 void Dispatcher::hold_late(Flow& flow, Message message) {
   const Frame frame = message.label.frame;
+  exits_.claim(flow, frame);
   give_back(flow, frame);
   std::optional<Depart> task =
       task_for(flow, std::move(message), dataplane::place_in_budget(flow, frame, 0, table_.slot_us()).value());
@@ -175,8 +176,8 @@ void Dispatcher::schedule(const Flow& flow, Depart&& task) {
   const bool is_link = flow.legs[frame.hop].is_link;
   task.start = Depart::booked;
   // On a link, a message may have begun and still end sooner. A job may have to wait past its booked start.
-  const bool has_a_choice = !is_link || task.pieces.back().at_us > std::max(now_.plant, frame.release_us);
-  if (has_a_choice && (leeway_.may_go_early(frame) || (!is_link && lanes_.is_suspect(flow, task)))) {
+  if (is_link ? task.pieces.back().at_us > std::max(now_.plant, frame.release_us) && leeway_.may_go_early(flow, frame)
+              : Leeway::may_go_late(flow, frame)) {
     if (now_.plant < frame.release_us) {
       task.start = Depart::undecided;
       return agenda_.add(frame.release_us, std::move(task));
@@ -202,10 +203,6 @@ bool Dispatcher::serve_lanes() {
 void Dispatcher::run(Depart&& task) {
   const Frame frame = task.held.frame;
   Flow* flow = table_.flow_at_hop(frame);
-  // Its grant has got leeway while it waited. Its batch mates now start from the lanes' queue, so it joins them there.
-  if (task.start == Depart::booked && flow != nullptr && flow->legs[frame.hop].seat != nullptr &&
-      !task.message.is_nothing() && leeway_.may_go_late(frame))
-    lanes_.advance(*flow, task);
   if (task.start == Depart::ticket) {
     std::optional<Depart> own = links_.redeem(frame);
     if (!own) own = lanes_.redeem(flow, task);
@@ -220,7 +217,8 @@ void Dispatcher::depart(Flow& flow, Depart&& task) {
   const Flow::Leg& leg = flow.legs[task.held.frame.hop];
   // Grants that share a join get one turn, with the inputs of the first. So each stands back once for each that it
   // lacks.
-  if (leg.shared != nullptr && task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
+  if (leg.shared != nullptr && task.start == Depart::booked &&
+      task.stood_back++ < inputs_lacking(flow, task.held.frame, forwarder_.joins()))
     return agenda_.add(now_.plant, std::move(task));
   if (task.start == Depart::given_up) {
     shedder_.note_overrun(now_.local, flow.holding.spec->priority);
@@ -311,7 +309,7 @@ void Dispatcher::run(SendMore&& task) {
 
 void Dispatcher::send(Flow& flow, SendMore&& task) {
   const Frame frame = task.held.frame;
-  bool has_time = now_.plant <= task.send.until_us;
+  bool has_time = now_.plant <= task.of_use_us;
   if (now_.plant > task.lapses_us) {
     note_own_lateness(flow, task.news, std::exchange(task.lapses_us, kNever));
     task.send.lapse = task.news.lapse;

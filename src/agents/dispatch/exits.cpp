@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "dispatch/leeway.h"
 #include "model/keep_alives.h"
 #include "model/passive.h"
 
@@ -88,7 +89,12 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
             .until_us = task.of_use_us};
   send.manifest = task.message.manifest;
   send.head.size = task.message.payload.size();
-  if (leg.is_paced) send.pacing = {pacer_of(flow, hop), pace_of(leg, table_)};
+  if (leg.is_paced) {
+    send.pacing = {pacer_of(flow, hop), pace_of(leg, table_)};
+    const Micros until_us = std::min(task.of_use_us, table_.now.plant + Leeway::kLongestStay);
+    send.until_us =
+        last_packet_by(flow, task.held.frame, task.start == Depart::late ? until_us : task.of_use_us, table_);
+  }
   if (const std::optional<Frame> earlier = share_crossing(flow, task, has_own_slots)) {
     send.head.same_as = earlier->grant;
     send.head.same_hop = earlier->hop + 1;
@@ -97,7 +103,8 @@ SendMore Exits::prepare(const Flow& flow, Depart task, bool has_own_slots) {
   }
   send.lapse = task.message.lapse;
   send.payload = std::exchange(task.message.payload, {});
-  return {std::move(task.message), task.held, std::move(send), task.start == Depart::late ? kNever : task.until_us};
+  return {std::move(task.message), task.held, std::move(send), task.start == Depart::late ? kNever : task.until_us,
+          task.of_use_us};
 }
 
 Sender::Progress Exits::advance(const Flow& flow, SendMore& task) {
@@ -110,10 +117,24 @@ Sender::Progress Exits::advance(const Flow& flow, SendMore& task) {
     if (!std::exchange(task.is_counted, true)) ++counters_.messages_sent;
     send.head.injected_us = injector_.delay_on(port, task.held.due_us);
   }
-  const Class kind = !send.pacing || send.head.same_as != 0 ? Class::keep_alives
-                     : may_mark(flow, port)                 ? Class::reserved
-                                                            : Class::ordinary;
-  return sender_.advance(send, exit_of(port, kind, flow.grant().hops[frame.hop].queue_class), table_.now);
+  // The way is not to blame for the time that this host has lost.
+  Micros& age_us = send.head.label.frame.age_us;
+  if (send.pacing) age_us = std::max(age_us, table_.now.plant - frame.release_us);
+  const Class kind = !send.pacing || send.head.same_as != 0      ? Class::keep_alives
+                     : !task.is_unbooked && may_mark(flow, port) ? Class::reserved
+                                                                 : Class::ordinary;
+  const Exit exit = exit_of(port, kind, flow.grant().hops[frame.hop].queue_class);
+  Sender::Progress progress{Sender::Progress::gave_up};
+  if (table_.now.plant <= send.until_us) progress = sender_.advance(send, exit, table_.now);
+  if (progress.kind != Sender::Progress::gave_up || !send.pacing || std::exchange(task.is_unbooked, true))
+    return progress;
+  // The next message has a claim on the pacer. The free room of a passive switch is what its ordinary traffic gets.
+  // There it makes up for lost time, within half of the card's rate.
+  auto& [pacer, pace] = *send.pacing;
+  pacer = spare_beside(pacer);
+  pace.rate = std::max(pace.rate, std::min<std::int64_t>(2 * pace.rate, port.link.slot_bytes / 2));
+  send.until_us = task.of_use_us;
+  return advance(flow, task);
 }
 
 void Exits::transmit(const Port& port, const ParcelHead& head, std::span<const std::byte> bytes) {

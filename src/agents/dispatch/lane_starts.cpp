@@ -57,13 +57,12 @@ void LaneStarts::add(const Flow& flow, Depart task, Standing standing) {
   queue.jobs.emplace(job.task.start_us(), std::move(job));
 }
 
-bool LaneStarts::is_suspect(const Flow& flow, const Depart& task) {
-  return !needs_no_lane(flow, task) && calls_.conduct().excess_of(job_on(flow, task.held.frame.hop));
-}
-
 void LaneStarts::advance(const Flow& flow, Depart& task) {
-  if (needs_no_lane(flow, task)) return start_at(now_.plant, task, Depart::early);
-  if (!calls_.is_on_probation(flow, task.held.frame.hop)) add(flow, task.leave_ticket(), Standing::ahead);
+  if (needs_no_lane(flow, task)) {
+    if (leeway_.may_go_early(flow, task.held.frame)) start_at(now_.plant, task, Depart::early);
+  } else if (!calls_.is_on_probation(flow, task.held.frame.hop)) {
+    add(flow, task.leave_ticket(), Standing::ahead);
+  }
 }
 
 std::optional<Depart> LaneStarts::add_late(const Flow& flow, Depart task) {
@@ -112,8 +111,8 @@ std::optional<Depart> LaneStarts::redeem(const Flow* flow, const Depart& ticket)
       watch(queue, *job);
       break;
     }
-    // It must not be parted from batch mates that start now in any case.
-    if (leeway_.may_go_late(frame) && (!leeway_.has_fixed_seats(node) || now_.plant > stands_until(*job))) break;
+    // It must not be parted from a batch mate that stands back for its sibling.
+    if (!leeway_.has_shared_join(node) || now_.plant > stands_until(*job)) break;
     Depart task = std::move(job->task);
     queue.jobs.erase(entry);
     return task;
@@ -243,7 +242,7 @@ std::vector<Depart> LaneStarts::take_into_free_room(NodeIndex node, Queue& queue
     }
     const Frame& frame = job.task.held.frame;
     const Flow* flow = table_.flow_at_hop(frame);
-    if (flow == nullptr || (job.standing != Standing::late && !leeway_.may_go_early(frame))) continue;
+    if (flow == nullptr || (job.standing != Standing::late && !leeway_.may_go_early(*flow, frame))) continue;
     // A join that can do without an input has until its booked time to get it.
     const std::size_t inputs = flow->legs[frame.hop].inputs;
     if (job.standing == Standing::late || inputs <= 1 ||

@@ -26,8 +26,6 @@ class LaneStarts {
   LaneStarts(Table& table, Leeway& leeway, FreeRoom& room, Calls& calls)
       : table_(table), now_(table.now), leeway_(leeway), room_(room), calls_(calls) {}
 
-  // Such a frame must come here even if it may not go early, since it may forfeit its claim.
-  [[nodiscard]] bool is_suspect(const Flow& flow, const Depart& task);
   // From the frame's release on. Makes the task an early one or a ticket, or leaves it as it is.
   void advance(const Flow& flow, Depart& task);
   // For a frame that has come after its last chance. Returns it if it need not wait here.

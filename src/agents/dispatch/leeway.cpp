@@ -1,11 +1,11 @@
 #include "dispatch/leeway.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <algorithm>
 #include <utility>
 
 #include "dispatch/pacer_claims.h"
 #include "frames/slot_times.h"
-#include "model/protection.h"
 
 namespace hollowmere::carrier {
 namespace {
@@ -13,18 +13,6 @@ namespace {
 using protocol::Frame;
 
 constexpr Micros kPartsOfWhichOneIsForNews = 4;
-
-// A grant on trial has to show that its booked times work. The grants of a change or a move take turns by theirs.
-bool is_settled(const Flow& flow, std::size_t grants_of_chain) {
-  const std::vector<Flow*>& siblings = flow.siblings->flows;
-  if (flow.is_fallback || grants_of_chain != (asks_for_protection(*flow.holding.spec) ? siblings.size() : 1))
-    return false;
-  return std::ranges::all_of(siblings, [&](const Flow* one) {
-    const protocol::HoldingView& holding = one->holding;
-    return holding.generation == flow.holding.generation &&
-           (one->is_fallback || (!one->removed() && holding.phase == Phase::active && !holding.is_candidate));
-  });
-}
 
 bool has_pacer(const Flow& flow, std::uint32_t hop) {
   return flow.legs[hop].is_paced && !is_hosted_cameras(flow.legs[hop]);
@@ -38,20 +26,22 @@ bool shares_pacer(const Flow& flow, std::uint32_t hop, const Flow& other) {
          });
 }
 
-// Twins send a frame once where they have the same slots. And a frame that went ahead would have the pacer just when a
-// fallback needs it for the one before.
-bool must_wait_for_sibling(const Flow& flow, std::uint32_t hop) {
-  const Flow::Leg& leg = flow.legs[hop];
-  if (!leg.is_link || leg.port == nullptr || leg.port->twin != nullptr) return false;
-  return std::ranges::any_of(flow.siblings->flows, [&](const Flow* other) {
-    return other != &flow && (shares_pacer(flow, hop, *other) || (leg.shared != nullptr && !other->is_fallback));
-  });
+bool is_join(const Flow& flow, std::uint32_t hop) {
+  return !flow.legs[hop].is_link && inputs_of(*flow.holding.spec, stage_of(flow.places[hop + 1].message)).size() > 1;
 }
 
-// At their booked time, the grant with the most inputs gets the one turn.
-bool is_shared_join(const Flow& flow, std::uint32_t hop) {
-  return !flow.legs[hop].is_link && flow.legs[hop].shared != nullptr &&
-         inputs_of(*flow.holding.spec, stage_of(flow.places[hop + 1].message)).size() > 1;
+// Whether the hop keeps its booked start for that grant of the same chain, which may be its own.
+//   - A join has one turn for both, and a grant that lacks an input would be the first to take it.
+//   - Grants send a frame once where they have the same slots.
+//   - A frame that went ahead would have the pacer just when the other needs it for the one before.
+bool must_wait_for(const Flow& flow, std::uint32_t hop, const Flow& other) {
+  const Flow::Leg& leg = flow.legs[hop];
+  const auto makes_the_same = [&](std::uint32_t its) {
+    return other.path[its + 1] == flow.path[hop + 1] && other.places[its + 1].message == flow.places[hop + 1].message;
+  };
+  if (is_join(flow, hop)) return &other != &flow && std::ranges::any_of(other.hops_here, makes_the_same);
+  if (!leg.is_link || leg.port == nullptr || leg.port->twin != nullptr) return false;
+  return shares_pacer(flow, hop, other) || (&other != &flow && leg.shared != nullptr && !other.is_fallback);
 }
 
 // For the stages between that place and the nearest sink.
@@ -68,43 +58,30 @@ Micros least_work_after(const Flow& flow, std::size_t place) {
 
 void Leeway::follow_flows() {
   if (std::exchange(version_, table_.flows.version()) == table_.flows.version()) return;
-  absl::flat_hash_map<ChainKey, std::size_t> grants;
-  for (const Flow* flow : table_.flows.all()) ++grants[flow->grant().chain];
-  terms_.clear();
-  with_fixed_seats_.clear();
+  absl::flat_hash_map<ChainKey, absl::InlinedVector<const Flow*, 2>> of_chain;
+  for (const Flow* flow : table_.flows.all()) of_chain[flow->grant().chain].push_back(flow);
+  never_early_.clear();
+  with_shared_joins_.clear();
   for (const Flow* flow : table_.flows.all()) {
-    const bool is_free = is_settled(*flow, grants[flow->grant().chain]);
-    Terms terms;
     for (const std::uint16_t hop : flow->hops_here) {
-      const bool is_fixed = !is_free || shares_pacer(*flow, hop, *flow) || is_shared_join(*flow, hop);
-      if (flow->legs[hop].seat != nullptr && is_fixed) with_fixed_seats_.insert(flow->path[hop + 1]);
-      if (is_free && is_fixed) terms.fixed_hops.push_back(hop);
-      if (is_free && must_wait_for_sibling(*flow, hop)) terms.never_early.push_back(hop);
+      const auto holds_it_back = [&](const Flow* other) { return must_wait_for(*flow, hop, *other); };
+      if (flow->legs[hop].shared != nullptr && is_join(*flow, hop)) with_shared_joins_.insert(flow->path[hop + 1]);
+      // A fallback gets its kept frames all at once, and they may be those that have just killed its twin's process.
+      if ((flow->is_fallback && !flow->legs[hop].is_link) ||
+          std::ranges::any_of(of_chain[flow->grant().chain], holds_it_back))
+        never_early_.emplace(flow->holding.id, hop);
     }
-    if (is_free) terms_.emplace(flow->holding.id, std::move(terms));
   }
 }
 
-const Leeway::Terms* Leeway::terms_of(GrantId grant) {
+bool Leeway::may_go_early(const Flow& flow, const Frame& frame) {
   follow_flows();
-  const auto found = terms_.find(grant);
-  return found == terms_.end() ? nullptr : &found->second;
+  return may_go_late(flow, frame) && !never_early_.contains({frame.grant, frame.hop}) &&
+         !is_room_still_taken(flow, frame, table_.now.plant);
 }
 
-bool Leeway::may_go_late(const Frame& frame) {
-  const Terms* terms = terms_of(frame.grant);
-  if (terms == nullptr || std::ranges::count(terms->fixed_hops, frame.hop) > 0) return false;
-  const dataplane::SimulatedNode* node = table_.flows.find(frame.grant)->legs[frame.hop].node;
-  return node != nullptr && node->skew_us == 0;
-}
-
-bool Leeway::may_go_early(const Frame& frame) {
-  return may_go_late(frame) && std::ranges::count(terms_of(frame.grant)->never_early, frame.hop) == 0;
-}
-
-Micros Leeway::of_use_until(const Flow& flow, const Frame& frame, std::size_t place) {
+Micros Leeway::of_use_until(const Flow& flow, const Frame& frame, std::size_t place) const {
   const Micros booked_us = last_chance(flow, frame, place, table_.slot_us());
-  if (terms_of(frame.grant) == nullptr) return booked_us;
   const Micros last_us = frame.release_us + flow.deadline_us - least_work_after(flow, place);
   const Micros late_us = std::clamp<Micros>(last_us - booked_us, 0, most_late_us(flow));
   // If a program's answer does not come, the news of that must reach the sink before it calls the frame lost.
@@ -113,9 +90,9 @@ Micros Leeway::of_use_until(const Flow& flow, const Frame& frame, std::size_t pl
   return booked_us + late_us - (is_an_answer ? late_us / kPartsOfWhichOneIsForNews : 0);
 }
 
-bool Leeway::has_fixed_seats(NodeIndex node) {
+bool Leeway::has_shared_join(NodeIndex node) {
   follow_flows();
-  return with_fixed_seats_.contains(node);
+  return with_shared_joins_.contains(node);
 }
 
 void Leeway::note_stay(const Flow& flow, const Frame& frame, Micros until_us) {

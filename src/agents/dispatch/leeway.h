@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <deque>
 
@@ -19,12 +18,18 @@ class Leeway {
 
   explicit Leeway(const Table& table) : table_(table) {}
 
-  [[nodiscard]] bool may_go_early(const protocol::Frame& frame);
-  [[nodiscard]] bool may_go_late(const protocol::Frame& frame);
-  // The latest time at which the frame is of use at that place. That is its last chance there, unless it may go late.
-  [[nodiscard]] Micros of_use_until(const Flow& flow, const protocol::Frame& frame, std::size_t place);
-  // Whether a batch on that node may have a frame which can only start at its booked time.
-  [[nodiscard]] bool has_fixed_seats(NodeIndex node);
+  // That holds for every grant: on trial, in a move, and as a fallback. Only a node whose clock is skewed has its slots
+  // at other times than FreeRoom knows.
+  [[nodiscard]] static bool may_go_late(const Flow& flow, const protocol::Frame& frame) {
+    const dataplane::SimulatedNode* node = flow.legs[frame.hop].node;
+    return node != nullptr && node->skew_us == 0;
+  }
+  // Grants of one chain meet at their booked time wherever they share a hop, so none goes ahead there.
+  [[nodiscard]] bool may_go_early(const Flow& flow, const protocol::Frame& frame);
+  // The latest time at which the frame is of use at that place.
+  [[nodiscard]] Micros of_use_until(const Flow& flow, const protocol::Frame& frame, std::size_t place) const;
+  // Whether two grants have the same slots for a join on that node.
+  [[nodiscard]] bool has_shared_join(NodeIndex node);
 
   // The frame takes its hop outside its booking, from now until then.
   void note_stay(const Flow& flow, const protocol::Frame& frame, Micros until_us);
@@ -35,11 +40,6 @@ class Leeway {
   void clear() { stays_.clear(); }
 
  private:
-  struct Terms {
-    absl::InlinedVector<std::uint16_t, 2> fixed_hops;
-    absl::InlinedVector<std::uint16_t, 2> never_early;
-  };
-
   struct Stay {
     Micros decided_us = 0;
     Micros until_us = 0;
@@ -48,13 +48,11 @@ class Leeway {
   };
 
   void follow_flows();
-  // Null if the grant keeps its booked times.
-  const Terms* terms_of(GrantId grant);
 
   const Table& table_;
-  std::uint64_t version_ = 0;  // of the flows, for the next two
-  absl::flat_hash_map<GrantId, Terms> terms_;
-  absl::flat_hash_set<NodeIndex> with_fixed_seats_;
+  std::uint64_t version_ = 0;                                           // of the flows, for the next two
+  absl::flat_hash_set<std::pair<GrantId, std::uint32_t>> never_early_;  // hops
+  absl::flat_hash_set<NodeIndex> with_shared_joins_;
   std::deque<Stay> stays_;  // oldest first
 };
 

@@ -58,7 +58,7 @@ void LinkStarts::advance_on_segment(const Flow& flow, Depart& task) {
     const Micros window_us = leg.port->twin == nullptr ? pace_of(leg, table_).window_us : 0;
     start_us = std::max(start_us, segment.rested_us - window_us);
     rested_us = std::max(rested_us, segment.rested_us + window_us);
-    const Micros until_us = rested_us + leg.runs.front().count * table_.slot_us();
+    const Micros until_us = std::min(booked_us, rested_us + leg.runs.front().count * table_.slot_us());
     if (start_us >= booked_us || until_us > now_.plant + Leeway::kLongestStay) return;
     leeway_.note_stay(flow, frame, until_us);
   }
@@ -68,16 +68,16 @@ void LinkStarts::advance_on_segment(const Flow& flow, Depart& task) {
   task.pieces.front().at_us = start_us;
 }
 
-// The message before it had to leave the pacer rested by this one's run, which has begun. This one must do the same.
+// The message before it had to leave the pacer rested by this one's run, which has begun. This one does the same,
+// and Exits sends what is then left of it as ordinary traffic.
 bool LinkStarts::place_late_on_segment(const Flow& flow, Depart& task) {
   const Frame& frame = task.held.frame;
   task.early_us = task.start_us() - now_.plant;
   task.held.due_us -= task.early_us;
   task.pieces.front().at_us = now_.plant;
-  task.of_use_us = std::min(last_packet_by(flow, frame, task.of_use_us, table_), now_.plant + Leeway::kLongestStay);
   if (task.held.due_us > task.of_use_us || segments_[{frame.grant, frame.hop}].through_us >= frame.release_us)
     return false;
-  leeway_.note_stay(flow, frame, task.held.due_us);
+  leeway_.note_stay(flow, frame, std::min(task.held.due_us, now_.plant + Leeway::kLongestStay));
   return true;
 }
 
@@ -101,7 +101,7 @@ std::optional<Depart> LinkStarts::pass(const Flow& flow, const Frame& frame, Seg
 
 std::optional<Depart> LinkStarts::note_sent(const Flow& flow, const Frame& frame) {
   const Flow::Leg& leg = flow.legs[frame.hop];
-  if (!leg.is_paced || !leeway_.may_go_late(frame)) return std::nullopt;
+  if (!leg.is_paced) return std::nullopt;
   Segment& segment = segments_[{frame.grant, frame.hop}];
   const SegmentPace pace = pace_of(leg, table_);
   const std::int64_t unpaid = leg.port->twin == nullptr ? pace.full_packet : leg.work;
@@ -124,7 +124,7 @@ void LinkStarts::forget(GrantId grant) {
 void LinkStarts::sweep() {
   if (std::exchange(version_, table_.flows.version()) == table_.flows.version()) return;
   absl::erase_if(segments_, [&](const auto& one) {
-    return one.second.waiting.empty() && !leeway_.may_go_late({.grant = one.first.first, .hop = one.first.second});
+    return one.second.waiting.empty() && table_.flows.find(one.first.first) == nullptr;
   });
 }
 

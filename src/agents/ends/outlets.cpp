@@ -651,6 +651,7 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
     word.receipt->reset.emplace(*outlet.key, *reset_us);
   }
   const attachment::Program program{attachment::Role::sink, node->spec.id, chain};
+  note_drought(outlet, program, word);
   attachment::Result result{.instance = instance_of(chain, frame, now),
                             .deadline = on_host(frame.deadline_us, now),
                             .cause = word.message.cause(),
@@ -665,6 +666,17 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
   if (outlet.triggered.contains(frame.generation)) return tell_of_parts(outlet, program, std::move(result), word, now);
   if (outlet.parts) outlet.parts->lose_count();
   host_.deliver(program, std::move(result));
+}
+
+// Only the sink's agent knows that frame after frame is late or lost. A program's failures are told by its own, and a
+// chain with no grant does not say that it runs.
+void Outlets::note_drought(Outlet& outlet, const attachment::Program& sink, const Word& word) {
+  const protocol::Frame& told = word.message.label.frame;
+  const bool is_over = told.fate == Fate::on_time || (told.fate == Fate::no_grant && told.grant == 0);
+  if (is_over ? !outlet.may_be_dry : told.fate >= Fate::absent) return;
+  outlet.may_be_dry = !is_over;
+  report_.turns.push_back(
+      {sink, outlet.chain, word.frame.name_us, word.frame.period_us, is_over ? TurnEnd::good : TurnEnd::bad});
 }
 
 void Outlets::tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result,

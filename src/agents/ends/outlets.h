@@ -114,6 +114,7 @@ class Outlets {
     Revision passes_on = 0;      // the generation whose duty has gone to another host
     std::uint64_t last_tag = 0;  // of that result
     Forecast::Frame last_result;
+    bool may_be_dry = true;  // its path has failed a frame since, or may have before this outlet was made
     // By name.
     absl::btree_map<Micros, Word> waiting;
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
@@ -167,6 +168,7 @@ class Outlets {
   void wake(Outlet& outlet, Micros at_us);
   void pass_keeper(Outlet& outlet, Word& word, const Moment& now);
   void tell(Outlet& outlet, Word word, const Moment& now);
+  void note_drought(Outlet& outlet, const attachment::Program& sink, const Word& word);
   void tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result, const Word& word,
                      const Moment& now);
   void hand_on_parts(const Outlet& outlet);

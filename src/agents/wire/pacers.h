@@ -13,6 +13,11 @@ namespace hollowmere::carrier {
 // A chain, a sender, a message and a hop's `pacer`. Segments that agree in these share one pacer, whichever grants they
 // belong to, since the ledger has booked them only once (model/queues.h).
 using PacerKey = std::tuple<ChainKey, NodeIndex, hollowmere::Message, std::uint16_t>;
+// One that no grant has booked, for the same messages as ordinary traffic.
+inline PacerKey spare_beside(PacerKey key) {
+  std::get<0>(key) = ~std::get<0>(key);
+  return key;
+}
 
 // The pacers of one sender. Times are the host's.
 class Pacers {

@@ -30,6 +30,14 @@ bool has_failing_program(const Tables& tables, const Holding& holding, const Wal
   return program != nullptr && std::ranges::count(program->failing, job) > 0;
 }
 
+// Its frames are late or lost on the way.
+bool hears_only_failures(const Tables& tables, const Holding& holding, NodeIndex sink) {
+  std::optional<NodeIndex> host;
+  if (tables.plant->is_hosted(sink)) host = sink_host(*tables.plant, *holding.grant, sink);
+  const AttachedProgram* program = tables.programs->find(sink, ProgramRole::sink, key_of_name(holding.spec->id), host);
+  return program != nullptr && !program->failing.empty();
+}
+
 bool is_dead(const Tables& tables, const Holding& holding, const WalkedHop& hop) {
   const PartIndex part = part_of(hop.resource);
   return has_failing_program(tables, holding, hop) || is_silent(tables.health_on(*holding.grant, part).condition) ||
@@ -60,7 +68,10 @@ bool gives_no_results(const Tables& tables, const Version& version) {
       has_failure |= has_failing_program(tables, holding, hop);
       return is_dead(tables, holding, hop);
     };
-    if (!remnant_of(*tables.plant, *holding.spec, *holding.grant, stops_frames).sinks.empty()) return false;
+    for (const Sink& sink : remnant_of(*tables.plant, *holding.spec, *holding.grant, stops_frames).sinks) {
+      if (!hears_only_failures(tables, holding, sink.node)) return false;
+      has_failure = true;
+    }
   }
   return has_failure;
 }
