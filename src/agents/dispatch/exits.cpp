@@ -129,10 +129,8 @@ Sender::Progress Exits::advance(const Flow& flow, SendMore& task) {
   if (progress.kind != Sender::Progress::gave_up || !send.pacing || std::exchange(task.is_unbooked, true))
     return progress;
   // The next message has a claim on the pacer. The free room of a passive switch is what its ordinary traffic gets.
-  // There it makes up for lost time, within half of the card's rate.
-  auto& [pacer, pace] = *send.pacing;
-  pacer = spare_beside(pacer);
-  pace.rate = std::max(pace.rate, std::min<std::int64_t>(2 * pace.rate, port.link.slot_bytes / 2));
+  send.pacing->pacer = spare_beside(send.pacing->pacer);
+  send.pacing->pace.rate *= 2;  // to make up for lost time
   send.until_us = task.of_use_us;
   return advance(flow, task);
 }
