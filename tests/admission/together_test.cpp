@@ -186,6 +186,24 @@ TEST(ZoneDrafts, KeepOffClosedPartsAndBookedRoom) {
   expect_to_fit(works.plant, planner, placement);
 }
 
+// N2660. The plant has lanes for all but one of the others, and 400 more chains are impossible.
+TEST(ZoneDrafts, OneThatOtherZonesCrowdOutTakesItsDueWithoutASearchOfTheWhole) {
+  ZonedWorks works(2, 500, 15);
+  for (std::size_t camera = 0; camera < 600; ++camera) works.ask(camera < 400 ? camera : camera + 100, 5);
+  works.ask(999, 9);
+  for (std::size_t count = 0; count < 400; ++count) {
+    works.ask(0, 5);
+    Spec impossible = *works.applicants.back().spec;
+    impossible.deadline_us = 1;
+    works.applicants.back().spec = std::make_shared<const Spec>(impossible);
+  }
+  planner::Planner planner(works.plant);
+  ASSERT_TRUE(plan_zone_by_zone(planner, works.applicants, {}, works.progress));
+  EXPECT_FALSE(works.applicants[600].grants.empty());
+  EXPECT_EQ(std::ranges::count_if(works.placement(), &Grants::empty), 401);
+  expect_to_fit(works.plant, planner, works.placement());
+}
+
 // The first zone's chains would take the lanes that those of the last, which matter more, need too.
 TEST(ZoneDrafts, GiveWayToOneSearchWhereZonesCompete) {
   ZonedWorks works(2, 500, 15);

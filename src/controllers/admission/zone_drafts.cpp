@@ -1,9 +1,11 @@
 #include "admission/zone_drafts.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <algorithm>
 #include <future>
 
+#include "admission/precedence.h"
 #include "base/containment.h"
 #include "job_pool/pool.h"
 #include "planner/grant_search.h"
@@ -19,6 +21,10 @@ constexpr std::size_t kLeastApplicants = 1'000;
 constexpr std::size_t kBookingsInAPlan = 4;
 // More would only wait for the one planner that books all their plans.
 constexpr std::size_t kMostThreads = 8;
+// One search of the whole takes many times as long. It is not worth that for a few chains, in a set that is too large
+// by far more anyway.
+constexpr std::size_t kApplicantsForALoss = 500;
+constexpr std::size_t kLeftOverForALoss = 10;
 
 // Indexes of applicants.
 using Zone = std::vector<std::uint32_t>;
@@ -89,9 +95,15 @@ class Drafters {
   std::vector<std::future<void>> threads_;                   // last, since their end is waited for
 };
 
-// Each that has a draft gets that, or else another place. False if one gets neither.
-bool book_drafts(planner::Planner& planner, std::span<const Applicant> drafts, const Zone& zone,
-                 std::span<Applicant> applicants) {
+// Those that had a place in their zone's draft, and have none beside the other zones.
+struct CrowdedOut {
+  std::vector<std::uint32_t> applicants;
+  absl::flat_hash_set<ResourceIndex> wanted;  // by their drafts
+};
+
+// Each that has a draft gets that, or else another place if there is one.
+void book_drafts(planner::Planner& planner, std::span<const Applicant> drafts, const Zone& zone,
+                 std::span<Applicant> applicants, CrowdedOut& crowded_out) {
   std::vector<std::size_t> losers;
   for (std::size_t place = 0; place < drafts.size(); ++place) {
     if (book_all(planner, drafts[place].grants)) {
@@ -103,10 +115,31 @@ bool book_drafts(planner::Planner& planner, std::span<const Applicant> drafts, c
   for (const std::size_t place : losers) {
     Applicant& loser = applicants[zone[place]];
     loser.grants = try_plan(planner, *loser.spec, {.near = drafts[place].grants.front()});
-    if (loser.grants.empty()) return false;
     for (const GrantPtr& grant : loser.grants) planner.book(grant);
+    if (!loser.grants.empty()) continue;
+    crowded_out.applicants.push_back(zone[place]);
+    if (crowded_out.applicants.size() * kApplicantsForALoss > applicants.size()) return;
+    for (const GrantPtr& grant : drafts[place].grants) {
+      for (const Hop& hop : grant->hops) crowded_out.wanted.insert(hop.resource);
+    }
   }
-  return true;
+}
+
+// They put out the lower priorities that are where their drafts were.
+void give_them_precedence(planner::Planner& planner, std::span<Applicant> applicants, const CrowdedOut& crowded_out,
+                          const job_pool::Progress& progress) {
+  const auto is_in_the_way = [&](const GrantPtr& grant) {
+    return std::ranges::any_of(grant->hops, [&](const Hop& hop) { return crowded_out.wanted.contains(hop.resource); });
+  };
+  std::vector<std::uint32_t> order = crowded_out.applicants;
+  Placement placement;
+  for (const Applicant& applicant : applicants) {
+    if (std::ranges::any_of(applicant.grants, is_in_the_way)) order.push_back(placement.size());
+    placement.push_back(applicant.grants);
+  }
+  std::ranges::stable_sort(order, {}, [&](std::uint32_t index) { return applicants[index].spec->period_us; });
+  give_precedence(planner, applicants, order, Placement(applicants.size()), placement, progress);
+  for (const std::uint32_t index : order) applicants[index].grants = std::move(placement[index]);
 }
 
 }  // namespace
@@ -123,11 +156,17 @@ bool plan_zone_by_zone(planner::Planner& planner, std::span<Applicant> applicant
   if (threads < 2) return false;
 
   Drafters drafters(planner, applicants, zones, options, threads);
-  for (std::size_t zone = 0; zone < zones.size(); ++zone) {
-    if (book_drafts(planner, drafters.take(zone, progress), zones[zone], applicants)) continue;
+  CrowdedOut crowded_out;
+  const auto are_many = [&] { return crowded_out.applicants.size() * kApplicantsForALoss > applicants.size(); };
+  for (std::size_t zone = 0; zone < zones.size() && !are_many(); ++zone)
+    book_drafts(planner, drafters.take(zone, progress), zones[zone], applicants, crowded_out);
+  if (crowded_out.applicants.empty()) return true;
+  const std::size_t left_over = applicants.size() - std::ranges::count_if(applicants, has_grants);
+  if (are_many() || crowded_out.applicants.size() * kLeftOverForALoss > left_over) {
     for (Applicant& applicant : applicants) release_all(planner, std::exchange(applicant.grants, {}));
     return false;
   }
+  give_them_precedence(planner, applicants, crowded_out, progress);
   return true;
 }
 

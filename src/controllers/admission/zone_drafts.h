@@ -2,7 +2,7 @@
 
 // Plans a large set of chains on several threads. Chains from different zones seldom want the same room, so each zone's
 // are planned together on a copy of the planner, which does not see the other zones' plans. The planner itself then
-// books each plan if it still fits, and otherwise searches again. So a chain is left over only if it would be without
+// books each plan if it still fits, and otherwise searches again. Nearly all that are left over would be so without
 // the other zones too. The result depends on no clock and no count of cores.
 
 #include "admission/together.h"
