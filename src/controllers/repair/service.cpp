@@ -9,7 +9,7 @@ namespace hollowmere::repair {
 namespace {
 
 // While a pass goes on, its places are proposed so often, and so many entries may be on their way.
-constexpr Duration kProposeEvery = std::chrono::milliseconds(4);
+constexpr Duration kProposeEvery = std::chrono::milliseconds(1);
 constexpr std::size_t kMostEntries = 3;
 
 }  // namespace
