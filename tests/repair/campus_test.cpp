@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "admission/deferral.h"
 #include "planner/grant_search.h"
 #include "repair/what_if.h"
 #include "works.h"
@@ -52,8 +53,8 @@ class HostedCampus : public ::testing::Test {
     return searched;
   }
 
-  // Whether a request for the room of a chain that stays within the building would have to wait.
-  [[nodiscard]] bool a_put_waits_in(const std::string& building) const {
+  // Whether the test holds for some request for the room of a chain that stays within the building.
+  [[nodiscard]] bool a_put_in(const std::string& building, const std::function<bool(const Decide&)>& test) const {
     const Plant& plant = ledger.plant();
     const auto is_inside = [&](const Hop& hop) { return plant.nodes()[plant.to(hop.resource)].zone == building; };
     return std::ranges::any_of(ledger.tables().sorted_chains(), [&](const ChainPtr& chain) {
@@ -61,7 +62,7 @@ class HostedCampus : public ::testing::Test {
       const GrantPtr& grant = chain->grants.front().grant;
       const Decide request{.steps = {Put{.spec = chain->spec, .grants = {grant}}},
                            .plant_version = ledger.tables().plant_version};
-      return std::ranges::all_of(grant->hops, is_inside) && ledger.must_wait(request);
+      return std::ranges::all_of(grant->hops, is_inside) && test(request);
     });
   }
 
@@ -80,8 +81,34 @@ TEST_F(HostedCampus, BriefSearchesPlaceAsManyWithLessEffort) {
 TEST_F(HostedCampus, N2766OnlyRequestsNearTheHostsOfDisplacedChainsWait) {
   ledger.apply(loss_of_servers(0, 1, Condition::down));
   ASSERT_FALSE(displaced().empty());
-  EXPECT_TRUE(a_put_waits_in("b1"));
-  EXPECT_FALSE(a_put_waits_in("b3") && a_put_waits_in("b4"));
+  const auto waits = [&](const Decide& request) { return ledger.must_wait(request); };
+  EXPECT_TRUE(a_put_in("b1", waits));
+  EXPECT_FALSE(a_put_in("b3", waits) && a_put_in("b4", waits));
+}
+
+TEST_F(HostedCampus, N2981OnlyRequestsNearAnAlarmWait) {
+  struct Alarmed final : admission::Context {
+    explicit Alarmed(const Ledger& of) : own(of) {}
+    [[nodiscard]] const Ledger& ledger() const override { return own; }
+    [[nodiscard]] Micros now() const override { return 0; }
+    [[nodiscard]] Micros plant_now() const override { return 0; }
+    [[nodiscard]] bool serving() const override { return true; }
+    [[nodiscard]] RefusalPtr overdue(Micros /*since*/) const override { return nullptr; }
+    [[nodiscard]] Micros heard_us(NodeIndex /*node*/) const override { return 0; }
+    [[nodiscard]] bool is_alarmed() const override { return true; }
+    [[nodiscard]] std::vector<NodeIndex> alarmed_nodes() const override { return nodes; }
+    [[nodiscard]] std::int64_t plans_for_advice() const override { return 0; }
+    void answer(admission::RequestId /*id*/, admission::Answer /*answer*/) override {}
+
+    const Ledger& own;
+    std::vector<NodeIndex> nodes;
+  } context(ledger);
+  admission::Deferrals deferrals(context);
+  const auto waits = [&](const Decide& request) { return deferrals.is_near_an_alarm(request); };
+  EXPECT_TRUE(a_put_in("b3", waits) && a_put_in("b4", waits)) << "while it may be anywhere";
+  context.nodes = {works().node("b1-edge0")};
+  EXPECT_TRUE(a_put_in("b1", waits));
+  EXPECT_FALSE(a_put_in("b3", waits) && a_put_in("b4", waits));
 }
 
 TEST_F(HostedCampus, N2766TheFirstFewChainsOfARoomDoNotHoldUpThePass) {

@@ -297,7 +297,7 @@ void Admissions::go_on(RequestId id, job_pool::Hold hold, Answer* previewed, con
     return finish(entry, std::move(*previewed));
   }
   auto& decide = std::get<Decide>(pending.planned->action);
-  if (context_.is_alarmed() && takes_room(decide)) return defer(entry, {.outlasts_alarm = true});
+  if (deferrals_.is_near_an_alarm(decide)) return defer(entry, {.outlasts_alarm = true});
   if (!pending.is_long() && right_of_way_.must_yield(pending.request->decide, context_.now())) return defer(entry);
   for (std::size_t step = 0; step < advised.size(); ++step) {
     Put* put = std::get_if<Put>(&decide.steps[step]);
@@ -446,7 +446,7 @@ void Admissions::tend() {
   if (context_.serving()) nominated_.follow(context_.ledger().tables());
   std::erase_if(deferred_, [&](const auto& deferred) {
     const auto entry = find(deferred.first);
-    if (entry != pending_.end() && !deferrals_.is_over(deferred.second)) return false;
+    if (entry != pending_.end() && !deferrals_.is_over(deferred.second, entry->second.request.get())) return false;
     if (entry != pending_.end()) requeue(entry);
     return true;
   });

@@ -20,6 +20,8 @@ class Context {
   [[nodiscard]] virtual Micros heard_us(NodeIndex node) const = 0;
   // A failure may have been reported that the ledger does not know of. Its chains come first for any room.
   [[nodiscard]] virtual bool is_alarmed() const = 0;
+  // The nodes beside which that is, ascending. None if it may be anywhere.
+  [[nodiscard]] virtual std::vector<NodeIndex> alarmed_nodes() const { return {}; }
   [[nodiscard]] virtual std::int64_t plans_for_advice() const = 0;
 
   virtual void answer(RequestId id, Answer answer) = 0;

@@ -10,6 +10,8 @@ namespace {
 
 // Long enough for a verdict, and for what it frees to drain.
 constexpr Micros kWaitForRoom = 1'200 * kMillisecond;
+// Working it out reads the whole ledger.
+constexpr Micros kVicinityLasts = 100 * kMillisecond;
 
 bool awaits_verdict(const Health& health) {
   return health.condition == Condition::suspect || health.condition == Condition::down;
@@ -73,8 +75,29 @@ std::optional<Deferral> Deferrals::of(const Request& request, Micros arrived) co
   return link ? std::optional(Deferral{until, link}) : std::nullopt;
 }
 
-bool Deferrals::is_over(const Deferral& deferral) const {
-  if (deferral.outlasts_alarm) return !context_.is_alarmed();
+// On a large plant with noisy hosts there is nearly always an alarm somewhere.
+bool Deferrals::is_near_an_alarm(const ledger::Decide& decide) {
+  if (!context_.is_alarmed() || !takes_room(decide)) return false;
+  const ledger::Ledger& ledger = context_.ledger();
+  if (!ledger.plant().has_segments() || decide.plant_version != ledger.tables().plant_version) return true;
+  if (std::vector<NodeIndex> nodes = context_.alarmed_nodes(); nodes != alarmed_.nodes ||
+                                                               alarmed_.plant != ledger.tables().plant ||
+                                                               context_.now() > alarmed_.at + kVicinityLasts) {
+    std::vector<PartIndex> parts(nodes.size());
+    std::ranges::transform(nodes, parts.begin(), node_part);
+    absl::flat_hash_map<std::string, SpecPtr> specs;
+    for (const ChainPtr& chain : ledger.chains_on(parts)) specs[chain->id()] = chain->leading().spec;
+    alarmed_.vicinity.reset();
+    std::tie(alarmed_.plant, alarmed_.nodes, alarmed_.at) = std::tuple(ledger.tables().plant, nodes, context_.now());
+    if (!specs.empty()) alarmed_.vicinity.emplace(ledger.tables(), ledger.occupancy(), specs);
+  }
+  return !alarmed_.vicinity || std::ranges::any_of(grants_of(decide), [&](const GrantPtr& grant) {
+    return std::ranges::any_of(grant->hops, [&](const Hop& hop) { return alarmed_.vicinity->contains(hop.resource); });
+  });
+}
+
+bool Deferrals::is_over(const Deferral& deferral, const Request* request) {
+  if (deferral.outlasts_alarm) return request == nullptr || !is_near_an_alarm(request->decide);
   return context_.now() >= deferral.until || (deferral.doubted && !is_in_doubt(*deferral.doubted));
 }
 

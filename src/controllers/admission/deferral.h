@@ -6,6 +6,7 @@
 
 #include "admission/context.h"
 #include "admission/plan_request.h"
+#include "ledger/failures/vicinity.h"
 
 namespace hollowmere::admission {
 
@@ -13,7 +14,7 @@ namespace hollowmere::admission {
 struct Deferral {
   Micros until = 0;
   std::optional<PartIndex> doubted;
-  bool outlasts_alarm = false;  // see Context::is_alarmed
+  bool outlasts_alarm = false;  // see Deferrals::is_near_an_alarm
 };
 
 // Puts a refusal off for a moment if its cause is about to pass: it lacks only the room of the chain's own draining
@@ -27,7 +28,10 @@ class Deferrals {
   void on_new_ledger();
 
   [[nodiscard]] std::optional<Deferral> of(const Request& request, Micros arrived) const;
-  [[nodiscard]] bool is_over(const Deferral& deferral) const;
+  // Whether it takes room that the chains of a failure may need, which has been reported but is not in the ledger yet.
+  [[nodiscard]] bool is_near_an_alarm(const ledger::Decide& decide);
+  // The request is null if it needs no plan.
+  [[nodiscard]] bool is_over(const Deferral& deferral, const Request* request);
 
  private:
   [[nodiscard]] bool is_in_doubt(PartIndex part) const;
@@ -35,6 +39,15 @@ class Deferrals {
 
   const Context& context_;
   absl::btree_set<PartIndex> silent_links_;  // that have not failed yet
+
+  // Of the chains on some nodes, as it was lately. Nothing if they have none.
+  struct Alarmed {
+    PlantPtr plant;
+    std::vector<NodeIndex> nodes;
+    Micros at = 0;
+    std::optional<ledger::Vicinity> vicinity;
+  };
+  Alarmed alarmed_;
 };
 
 }  // namespace hollowmere::admission

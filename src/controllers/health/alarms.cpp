@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/sorted.h"
 #include "model/probes.h"
 #include "model/timers.h"
 
@@ -65,6 +66,18 @@ void Alarms::drop_settled(const ledger::Tables& tables, const Evidence& evidence
     return is_old(alarm.second) || !is_unknown(health_of_way(tables, way)) ||
            !(reports(plant.from(way.first), way) || reports(plant.to(way.last), reversed(way)));
   });
+}
+
+std::vector<NodeIndex> Alarms::nodes(const Plant& plant) const {
+  std::vector<NodeIndex> nodes;
+  const auto add = [&](ResourceIndex first, ResourceIndex last) {
+    if (plant.has_part(part_of(first)) && plant.has_part(part_of(last)))
+      nodes.insert(nodes.end(), {plant.from(first), plant.to(last)});
+  };
+  for (const auto& [link, raised] : cables_) add(link_resource(link, false), link_resource(link, false));
+  for (const auto& [way, raised] : ways_) add(way.first, way.last);
+  sort_and_drop_repeats(nodes);
+  return nodes;
 }
 
 bool Alarms::concern(const Plant& plant, const Grant& grant) const {

@@ -18,6 +18,8 @@ class Alarms {
   void drop_settled(const ledger::Tables& tables, const Evidence& evidence, PlantTime now);
 
   [[nodiscard]] bool empty() const { return cables_.empty() && ways_.empty(); }
+  // Those at the ends of the silent cables and ways, ascending.
+  [[nodiscard]] std::vector<NodeIndex> nodes(const Plant& plant) const;
   [[nodiscard]] bool concern(const Plant& plant, const Grant& grant) const;
 
  private:

@@ -88,13 +88,23 @@ Outcome Ledger::run(const SetHealth& set) {
     if (verdict.condition == Condition::healthy || is_in_plant) set_way_health(tables_.bad_ways, verdict);
     if (is_in_plant) changed.push_back(link_part(verdict.link));
   }
+  // A lost room has hundreds of programs, and each search for chains reads the whole ledger.
+  std::optional<std::vector<ChainPtr>> attached;
+  const auto chains_near_programs = [&]() -> std::span<const ChainPtr> {
+    if (attached) return *attached;
+    std::vector<PartIndex> nodes;
+    for (const AttachedProgram& program : set.programs) {
+      if (plant().has_part(node_part(program.node))) nodes.push_back(node_part(program.node));
+    }
+    std::erase_if(attached.emplace(chains_on(nodes)), [](const ChainPtr& chain) { return !chain->spec->attached; });
+    return *attached;
+  };
   for (const AttachedProgram& program : set.programs) {
     if (!plant().has_part(node_part(program.node))) continue;
     // A device's program makes a place of its host, as a model does of its node.
     if (program.processes > 0 && (program.role == ProgramRole::stage || program.host)) count_opening();
     changed.push_back(node_part(program.node));
-    for (HistoryEntry& entry : story_of(tables_, program, [&] { return chains_on({changed.back()}); }))
-      chronicle().record(std::move(entry));
+    for (HistoryEntry& entry : story_of(tables_, program, chains_near_programs)) chronicle().record(std::move(entry));
   }
   if (!set.suspects.empty()) count_opening();  // a chain may have a node again that was barred to it
   if (!set.programs.empty() || !set.suspects.empty())

@@ -81,7 +81,7 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
 }
 
 std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
-                                   const std::function<std::vector<ChainPtr>()>& chains_on_node) {
+                                   const std::function<std::span<const ChainPtr>()>& chains_near) {
   const AttachedProgram* known =
       tables.programs->find(verdict.node, verdict.role, key_of_name(verdict.name), verdict.host);
   if (known == nullptr || is_well(*known) == is_well(verdict)) return {};
@@ -98,7 +98,7 @@ std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& 
   AttachedProgram called = verdict;
   if (is_well(verdict) && ill.ailment == Ailment::fails) called.host.reset();
   std::vector<HistoryEntry> entries;
-  for (const ChainPtr& chain : chains_on_node()) {
+  for (const ChainPtr& chain : chains_near()) {
     if (depends_on(*tables.plant, *chain, called)) entries.emplace_back(entry).name = chain->id();
   }
   std::ranges::sort(entries, {}, &HistoryEntry::name);

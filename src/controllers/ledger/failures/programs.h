@@ -20,7 +20,7 @@ AttachedProgramsPtr with_programs(const Tables& tables, std::span<const Attached
 // For the history, before the verdict takes effect: an entry for each of these chains whose results it stops or lets
 // flow again. The death of a stage has none, since its chains tell of their displacement.
 std::vector<HistoryEntry> story_of(const Tables& tables, const AttachedProgram& verdict,
-                                   const std::function<std::vector<ChainPtr>()>& chains_on_node);
+                                   const std::function<std::span<const ChainPtr>()>& chains_near);
 
 // Whether the grant has a hosted source or sink on a host that lacks its program, while another host has it.
 bool is_on_wrong_host(const Tables& tables, const Holding& holding, ProgramRole end);
