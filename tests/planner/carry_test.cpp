@@ -185,6 +185,19 @@ TEST(Carry, AnAgentWithOneCoreTakesInLargeFramesOnTheThreadThatDecides) {
   EXPECT_GT(on_one.share, 5 * use_of(default_machine(), work).share);
 }
 
+TEST(Carry, AStandbyWithoutStagesIsRefusedIfItsEndsHaveTimeForOneGrantOnly) {
+  Sketch sketch{{.cycle_us = 50, .slot_us = 5, .hyperperiod_us = 50}};
+  Spec spec{.source = sketch.device(), .sink = sketch.device(), .deadline_us = 1'000, .bytes = 8, .period_us = 50};
+  spec.attached = true;
+  for (const NodeIndex between : {sketch.network_switch(), sketch.network_switch()}) {
+    sketch.link(spec.source, between, kTenGigabit);
+    sketch.link(between, spec.sink, kTenGigabit);
+  }
+  Desk(sketch.plant()).admit(spec);
+  spec.standby = true;
+  EXPECT_THAT(Desk(sketch.plant()).refuse(spec).message, HasSubstr("processor time"));
+}
+
 TEST(Carry, GrantsStoredBeforeTheLimitAreKeptAndLeaveNoRoomForNewOnes) {
   Hall hall(1);
   const PlantPtr plant = hall.plant();

@@ -22,13 +22,13 @@ std::vector<GrantPtr> own_grants(const Bookings& bookings, const Spec& spec, std
   return grants;
 }
 
-// The first part that the grant would overbook. If there is none, it lacks a process for one of its jobs.
+// The first part that the grant would overbook. If there is none, it lacks a process, or an agent's time.
 std::optional<PartIndex> clash_of(Bookings& bookings, const GrantPtr& grant) {
   std::optional<PartIndex> clash;
   if (!bookings.book(grant)) {
     auto hop = std::ranges::find_if(grant->hops, [&](const Hop& one) { return bookings.is_overbooked(one.resource); });
     if (hop == grant->hops.end()) hop = std::ranges::find_if_not(grant->hops, is_link_resource, &Hop::resource);
-    if (hop != grant->hops.end()) clash = part_of(hop->resource);
+    clash = part_of((hop != grant->hops.end() ? *hop : grant->hops.front()).resource);
   }
   bookings.release(*grant);
   return clash;
