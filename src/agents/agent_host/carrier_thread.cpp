@@ -47,7 +47,8 @@ constexpr Micros kTimeToWake = 500;
 // a stall.
 constexpr Micros kWorkBetweenRests = kMillisecond;
 constexpr Micros kRest = carrier::kLongestRound / 2;
-// Programs keep off its core while it works for more than a part of the time (journal/small-frames.md).
+// Programs keep off its core while it works for more than a part of the time, and more than the agent's other threads,
+// whose cores would be no better (journal/small-frames.md).
 constexpr Micros kWeighEvery = 50 * kMillisecond;
 constexpr double kBusyFrom = 0.25;
 constexpr double kBusyUntil = 0.15;
@@ -156,7 +157,11 @@ class Runner final : private carrier::Host, private carrier::Network {
   void tell_programs_of_core(Micros now) {
     if (now >= weighed_ + kWeighEvery) {
       const auto all_us = static_cast<double>(now - std::exchange(weighed_, now));
-      is_busy_ = 1 - static_cast<double>(std::exchange(slept_us_, 0)) / all_us > (is_busy_ ? kBusyUntil : kBusyFrom);
+      const auto since = [](Micros& before_us, Micros now_us) { return now_us - std::exchange(before_us, now_us); };
+      const Micros own_us = since(own_time_us_, processor_time(CLOCK_THREAD_CPUTIME_ID));
+      const Micros agents_us =
+          since(agents_time_us_, processor_time(CLOCK_PROCESS_CPUTIME_ID) - mailbox_.keep_awake.processor_time());
+      is_busy_ = 2 * own_us > agents_us && static_cast<double>(own_us) > all_us * (is_busy_ ? kBusyUntil : kBusyFrom);
     }
     programs_->set_busy_core(is_busy_ ? std::optional(sched_getcpu()) : std::nullopt);
   }
@@ -190,7 +195,6 @@ class Runner final : private carrier::Host, private carrier::Network {
     ppoll(watched.data(), watched.size(), &timeout, nullptr);
     polled_ = monotonic_now();
     if (polled_ - now >= kRest) rested_ = polled_;
-    slept_us_ += polled_ - now;
     if (programs_ != nullptr) tell_programs_of_core(polled_);
     return {watched[0].revents != 0, watched[1].revents != 0 || watched[3].revents != 0, watched[2].revents != 0,
             watched[4].revents != 0};
@@ -309,7 +313,8 @@ class Runner final : private carrier::Host, private carrier::Network {
   Micros polled_ = 0;  // its sockets
   Micros reported_ = 0;
   Micros weighed_ = monotonic_now();
-  Micros slept_us_ = 0;  // since then
+  Micros own_time_us_ = 0;  // these two by then
+  Micros agents_time_us_ = 0;
   bool is_busy_ = false;
   carrier::Carrier carrier_;
 };
