@@ -224,7 +224,9 @@ class Attachments::State {
   Entries entries;
 
  private:
-  static constexpr const char* kNotHere = "this agent does not serve that node now";
+  static constexpr const char* kNotHere =
+      "this agent does not serve that node: check its name, and its `host` in the plant";
+  static constexpr const char* kNoPlant = "this agent has yet to get the plant from a controller";
   static constexpr const char* kNoFiles = "the agent is near its limit on open files (ulimit -n, or LimitNOFILE=)";
   static constexpr const char* kNeedsLeases =
       "this device has several hosts, so its sink needs the SDK of release 0.6.0 or later; build it again";
@@ -391,7 +393,7 @@ class Attachments::State {
 
   void attach(Connection& connection, const Attach& greeting, HostTime now) {
     const Program& program = greeting.program;
-    if (!listener_.has(program.node)) throw InputError(kNotHere);
+    if (!listener_.has(program.node)) throw InputError(listener_.has_nodes() ? kNotHere : kNoPlant);
     if (connections_.size() - strangers_.size() >= kMostProcesses) throw InputError("too many processes are attached");
     const int socket = connection.socket.get();
     // A process takes up to three more.

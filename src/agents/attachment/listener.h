@@ -24,6 +24,7 @@ class Listener {
   // ones are made in the background. Where a device's hosts share the folder, its link leads to the first.
   void set_nodes(const std::vector<std::string>& nodes, const SharedDevices& shared);
   [[nodiscard]] bool has(const std::string& node) const { return nodes_.contains(node); }
+  [[nodiscard]] bool has_nodes() const { return !nodes_.empty(); }
 
  private:
   void link(const std::string& node, bool gives_way) const;
