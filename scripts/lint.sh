@@ -25,7 +25,7 @@ check() {
     python) each '*.py' -- flake8 --max-line-length 120 ;;
     types)
       # One at a time, since each script imports from its own folder.
-      MYPYPATH=sdk:tests/e2e:tests/faults:tests/networks:bench:examples/pool each '*.py' ':!tests' -- \
+      MYPYPATH=sdk:tests/e2e:tests/faults:tests/networks:bench each '*.py' ':!tests' -- \
         -n 1 mypy --strict --follow-imports silent --cache-dir "$build/mypy"
       ;;
     shell) each '*.sh' .ci/run packaging/debian ':!*/copyright' -- shellcheck ;;

@@ -71,9 +71,9 @@ def plant():
 
 
 def chain(**fields):
+    rate = {} if "pool" in fields else {"trigger": {"min_gap_us": GAP_US, "burst": 3}}
     return {"id": "c", "attached": True, "source": "cam-1", "sink": "plc-1", "deadline_us": DEADLINE_US,
-            "bytes": 200_000, "trigger": {"min_gap_us": GAP_US, "burst": 3},
-            "params": "plain", "recipes": {"2": {"gain": 2}, "f": "fail"},
+            "bytes": 200_000, **rate, "params": "plain", "recipes": {"2": {"gain": 2}, "f": "fail"},
             "stages": [{"program": "m", "wcet_us": 20_000, "out_bytes": 100}], **fields}
 
 
@@ -187,6 +187,19 @@ class Programs(harness.TestCase):
         self.cluster.silence(harness.edge_nodes(self.cluster.status("c"))[0])
         self.require_one_word_for_each_part()
 
+    def test_a_pool_is_named_when_its_cameras_contradict_it(self):
+        pool = {"cameras": 5, "min_gap_us": 20 * GAP_US}
+        self.run_in_python(pool=pool)
+        self.assertIn("unchanged", self.cluster.cli("apply", "-f", self.write("c.json", chain(pool=pool))).stdout)
+
+        def is_named():
+            for _ in range(10):
+                self.push()
+            return "beyond_pool" in [one["kind"] for one in self.cluster.get("/v1/chains/c/explain")["problems"]]
+        wait_for(is_named, "the pool to be named")
+        self.assertIn("more often than it declares, or together (c)", self.cluster.cli("status", expect=1).stdout)
+        self.require_one_word_for_each_part()
+
     def test_the_same_in_c(self):
         for name, text in ("source", C_SOURCE), ("sink", C_SINK):
             subprocess.run(["cc", "-Wall", "-Wextra", "-Werror", f"-I{ROOT / 'sdk'}", "-o", self.folder / name,
@@ -242,18 +255,19 @@ class Planning(harness.TestCase):
         self.assertTrue(list(check_ledger.faults_of(json.loads(self.files[0].read_text()), ledger)))
         harness.run("verify", self.files[0], self.write("spoilt.json", ledger), expect=1)
 
-    def test_one_lane_holds_the_seats_of_a_pool_of_1848_cameras(self):
-        pool = ROOT / "examples/pool"
-
-        def seats(cameras):
-            return subprocess.run([sys.executable, "-B", pool / "seats.py", pool / "seat.json", "--gap-us",
-                                   "1000000", "--cameras", str(cameras)], capture_output=True, text=True)
-        self.assertEqual([len(json.loads(seats(cameras).stdout)) for cameras in (4, 1848, 1849)], [1, 16, 17])
-        self.assertIn("1 to 1,000,000 cameras", seats(0).stderr)
-        ledger = self.folder / "ledger.json"
-        harness.run("schedule", pool / "plant.json", self.write("seats.json", seats(1848).stdout), "--ledger", ledger)
-        self.assertEqual(len(json.loads(ledger.read_text())["chains"]), 16)
-        harness.run("verify", pool / "plant.json", ledger)
+    def test_one_lane_holds_the_seats_of_a_pool_of_1800_cameras(self):
+        plant_file, ledger_file = ROOT / "examples/pool/plant.json", self.folder / "ledger.json"
+        harness.run("schedule", plant_file, plant_file.with_name("chains.json"), "--ledger", ledger_file)
+        ledger, layout = json.loads(ledger_file.read_text()), json.loads(plant_file.read_text())
+        self.assertEqual([status["spec"]["trigger"] for status in ledger["chains"]],
+                         [{"min_gap_us": 8000, "burst": 4}] * 16)
+        self.assertEqual(list(check_ledger.faults_of(layout, ledger)), [])
+        harness.run("verify", plant_file, ledger_file)
+        self.assertRegex(harness.run("explain", "inspect-3", "--plant", plant_file, "--ledger", ledger_file).stdout,
+                         "seat 3 of 16, for 1800 independent cameras.* at most 6e-06")
+        ledger["chains"][0]["spec"]["pool"]["cameras"] = 1900
+        self.assertTrue(list(check_ledger.faults_of(layout, ledger)))
+        self.assertIn("pool", harness.run("verify", plant_file, self.write("spoilt.json", ledger), expect=1).stdout)
 
     def test_a_longer_path_gets_a_shorter_standing_period(self):
         held = self.held(1, 300_000, bytes=5_000_000, deadline_us=150_000, trigger={"min_gap_us": 3_600_000_000},

@@ -12,6 +12,7 @@ from checker import specs
 from checker.agents import Agents
 from checker.books import Books, limits_of
 from checker.ports import Ports
+from checker.pools import beyond_rate_bound
 from checker.proof import Proof
 from checker.statuses import fallbacks, present, spec_of, zone_part
 from checker.topology import Paths
@@ -20,9 +21,10 @@ from checker.topology import Paths
 def _proof_faults(proof, status):
     for grant in status["grants"] + fallbacks(status):
         spec = spec_of(status, grant)
+        waits = beyond_rate_bound(spec) if "pool" in spec else 0
         if fault := proof.fault(spec, grant, 0):
             yield fault
-        elif (bound := proof.miss_bound(spec, grant)) > min(spec.get("max_miss", 1), 1e-4) * (1 + 1e-6):
+        elif (bound := proof.miss_bound(spec, grant) + waits) > min(spec.get("max_miss", 1), 1e-4) * (1 + 1e-6):
             yield f"may miss {bound:.3g} of its cycles"
 
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "format/read_trigger.h"
 #include "format/samples.h"
 #include "model/graph.h"
 
@@ -37,6 +38,40 @@ TEST(TriggeredSpec, WhatCannotWorkIsRefusedWithAReason) {
   EXPECT_THAT(fault_with("/stages/0/state_bytes", "8"), HasSubstr("cannot go with state_bytes"));
   EXPECT_THAT(fault_with("/trigger", ""), HasSubstr(R"(recipes: need a "trigger")"));
   EXPECT_THAT(fault_with("/recipes", R"({"": 1})"), HasSubstr("must have 1 to 64 bytes"));
+}
+
+constexpr std::string_view kSeatOfAPool = R"({"id": "eye", "source": "caméra", "sink": "plc", "deadline_us": 50000,
+  "bytes": 6000, "pool": {"cameras": 1000, "min_gap_us": 1000000, "seats": 16, "seat": 3}, "period_us": 10000,
+  "trigger": {"min_gap_us": 10000, "burst": 2}, "max_miss": 0.00008})";
+
+TEST(PoolSpec, ItsTriggerFollowsAndIsWrittenWithIt) {
+  const Spec spec = read_spec(edited(kSeatOfAPool, "/trigger", ""), sample_plant());
+  EXPECT_EQ(spec.max_miss, 0.00004);
+  std::string text;
+  write_spec(text, spec, sample_plant());
+  EXPECT_EQ(parse_json(text), parse_json(kSeatOfAPool));
+  EXPECT_EQ(read_spec(parse_json(text), sample_plant()), spec);
+}
+
+TEST(PoolSpec, WithNoSeatItStandsForAll) {
+  const boost::json::value pool = edited(kSeatOfAPool, "/pool/seat", "");
+  const std::vector<Spec> seats = read_seats(Field(pool), sample_plant());
+  ASSERT_EQ(seats.size(), 16);
+  EXPECT_EQ(seats.back().id, "eye-16");
+  EXPECT_EQ(seats.back().pool.seat, 16);
+}
+
+TEST(PoolSpec, WhatCannotWorkIsRefusedWithAReason) {
+  using ::testing::HasSubstr;
+  const auto fault = [](std::string_view pointer, std::string_view value) {
+    return complaint([&] { return read_spec(edited(kSeatOfAPool, pointer, value), sample_plant()); });
+  };
+  EXPECT_THAT(fault("/pool/seat", ""), HasSubstr("is one chain for each seat"));
+  EXPECT_THAT(fault("/pool/seat", "17"), HasSubstr("pool.seat"));
+  EXPECT_THAT(fault("/pool/cameras", "32001"), HasSubstr("pool.cameras"));
+  EXPECT_THAT(fault("/pool/cameras", "1590"), HasSubstr("has too many cameras for its seats"));
+  EXPECT_THAT(fault("/max_miss", "0"), HasSubstr("has too many cameras for its seats"));
+  EXPECT_THAT(fault("/trigger/burst", "1"), HasSubstr("trigger: follows from the pool"));
 }
 
 TEST(DeliverAt, IsTheChainsUnlessASinkHasItsOwnAndNeverAfterTheDeadline) {

@@ -312,6 +312,12 @@ int explain(const Arguments& arguments) {
     say("Its triggers are {} apart, in bursts of up to {}. It books an instance every {}, for which a frame waits.",
         duration_text(number_of(trigger, "min_gap_us")), text_of(trigger, "burst"), period);
   }
+  if (const json::value& pool = field_of(chain, "pool"); pool.is_object()) {
+    say("That follows from its pool: seat {} of {}, for {} independent cameras that fire at least {} apart. A frame is "
+        "beyond that rate with a chance of at most {:.2g}, and the others have the proof below.",
+        text_of(pool, "seat"), text_of(pool, "seats"), text_of(pool, "cameras"),
+        duration_text(number_of(pool, "min_gap_us")), number_of(pool, "beyond_rate_bound"));
+  }
   for (const char* end : {"source", "sink"}) {
     if (client::flag_of(chain, fmt::format("{}_missing", end)))
       say("No program is attached as its {} on {}{}.", end, ends(end) == text_of(chain, end) ? "" : "one or more of ",

@@ -16,6 +16,7 @@
 #include "format/lines.h"
 #include "format/mistakes.h"
 #include "format/read.h"
+#include "format/read_trigger.h"
 #include "format/write.h"
 
 namespace hollowmere::client {
@@ -250,7 +251,10 @@ void read_any(const Field& field, const Plant& plant, Changes& changes) {
       changes.left_out.emplace_back(Fields(members.get("spec")).get("id").name());
     }
   } else {
-    set_spec(changes.list.emplace_back(Change{.is_declared = true}), field, plant);
+    for (Spec& spec : format::read_seats(field, plant)) {
+      Change& change = changes.list.emplace_back(Change{.id = spec.id, .is_declared = true});
+      change.spec = std::make_shared<const Spec>(std::move(spec));
+    }
   }
 }
 

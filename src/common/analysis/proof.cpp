@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "analysis/hop_timing.h"
+#include "analysis/pool.h"
 #include "model/graph.h"
 #include "model/state.h"
 
@@ -198,6 +199,8 @@ double miss_bound(const Plant& plant, const Spec& spec, const Grant& grant) {
 std::optional<std::string> proof_fault(const Plant& plant, const Spec& spec, const Grant& grant) {
   if (auto fault = path_fault(plant, spec, grant)) return fault;
   const double allowed = std::min(spec.max_miss, kMaxMiss);
+  if (spec.pool && beyond_rate_bound(spec.pool, spec.trigger) > allowed * (1 + kRounding))
+    return "its pool's frames are too likely to be beyond its rate";
   const double bound = miss_bound(plant, spec, grant);
   if (bound <= allowed * (1 + kRounding)) return std::nullopt;
   return fmt::format("it may miss {:.3g} of its cycles, and {:.3g} is allowed", bound, allowed);

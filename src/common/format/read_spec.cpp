@@ -279,13 +279,16 @@ LinkIndex read_link(const Field& field, const Plant& plant) {
   return *link;
 }
 
-Spec read_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
+namespace {
+
+Spec read_any_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
   Spec spec;
   Mistakes mistakes;
-  const Reader read(object, {"id",        "source",     "sink",        "deadline_us", "bytes",    "stages",
-                             "period_us", "release_us", "rate_hz",     "trigger_us",  "max_miss", "priority",
-                             "standby",   "protection", "survival_us", "attached",    "labels",   "readmit",
-                             "sources",   "sinks",      "params",      "trigger",     "recipes",  "deliver_at_us"},
+  const Reader read(object,
+                    {"id",          "source",   "sink",          "deadline_us", "bytes",    "stages",  "period_us",
+                     "release_us",  "rate_hz",  "trigger_us",    "max_miss",    "priority", "standby", "protection",
+                     "survival_us", "attached", "labels",        "readmit",     "sources",  "sinks",   "params",
+                     "trigger",     "recipes",  "deliver_at_us", "pool"},
                     spec.written, mistakes);
   const bool is_graph = is_written_as_graph(read.fields());
   mistakes.attempt([&] { spec.id = read_id(object, read.fields(), id); });
@@ -330,6 +333,25 @@ Spec read_spec(const Field& object, const Plant& plant, std::string_view id, boo
   // Whoever gave the id knows which chain it is.
   mistakes.raise_for("chain", id.empty() ? std::string_view(spec.id) : "");
   return spec;
+}
+
+}  // namespace
+
+Spec read_spec(const Field& object, const Plant& plant, std::string_view id, bool admitted) {
+  Spec spec = read_any_spec(object, plant, id, admitted);
+  if (spec.pool && spec.pool.seat == 0)
+    Fields(object).get("pool").fail(R"(is one chain for each seat, so name the "seat", or let `apply` make them all)");
+  return spec;
+}
+
+std::vector<Spec> read_seats(const Field& object, const Plant& plant) {
+  Spec spec = read_any_spec(object, plant, {}, false);
+  if (!spec.pool || spec.pool.seat != 0) return {std::move(spec)};
+  std::vector<Spec> seats;
+  for (spec.pool.seat = 1; spec.pool.seat <= spec.pool.seats; ++spec.pool.seat)
+    seats.emplace_back(spec).id += fmt::format("-{}", spec.pool.seat);
+  if (seats.back().id.size() > kMaxNameBytes) Fields(object).get("id").fail("is too long to take its seats' numbers");
+  return seats;
 }
 
 Spec read_spec(const boost::json::value& value, const Plant& plant, std::string_view id) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 
+#include "analysis/pool.h"
 #include "format/put.h"
 #include "format/write.h"
 #include "model/graph.h"
@@ -100,16 +101,26 @@ void write_spec(std::string& out, const Spec& spec, const Plant& plant) {
     put(out, R"(,"rate_hz":)", spec.rate.hertz());
     put(out, R"(,"period_us":)", spec.rate.pattern_us());
   } else if (spec.trigger) {
-    put(out, R"(,"trigger":{"min_gap_us":)", spec.trigger.min_gap_us);
-    put(out, R"(,"burst":)", spec.trigger.burst);
-    out += '}';
+    if (spec.pool) {
+      put(out, R"(,"pool":{"cameras":)", spec.pool.cameras);
+      put(out, R"(,"min_gap_us":)", spec.pool.min_gap_us);
+      put(out, R"(,"seats":)", +spec.pool.seats);
+      put(out, R"(,"seat":)", +spec.pool.seat);
+      out += '}';
+    }
+    if (!spec.pool || written.has(Written::period)) {
+      put(out, R"(,"trigger":{"min_gap_us":)", spec.trigger.min_gap_us);
+      put(out, R"(,"burst":)", spec.trigger.burst);
+      out += '}';
+    }
     // A client leaves the choice to admission, which writes it into the spec.
     if (written.has(Written::period)) put(out, R"(,"period_us":)", spec.period_us);
   } else if (spec.period_us != plant.timing().cycle_us || written.has(Written::period)) {
     put(out, R"(,"period_us":)", spec.period_us);
   }
   if (spec.release_us) put(out, spec.rate ? R"(,"trigger_us":)" : R"(,"release_us":)", *spec.release_us);
-  if (spec.max_miss != kMaxMiss || written.has(Written::max_miss)) put(out, R"(,"max_miss":)", spec.max_miss);
+  if (const double max_miss = analysis::whole_max_miss(spec); max_miss != kMaxMiss || written.has(Written::max_miss))
+    put(out, R"(,"max_miss":)", max_miss);
   if (spec.priority != Spec().priority || written.has(Written::priority)) put(out, R"(,"priority":)", +spec.priority);
   if (spec.standby || written.has(Written::standby)) put(out, R"(,"standby":)", spec.standby);
   if (spec.protection != Protection::none || written.has(Written::protection)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/pool.h"
 #include "format/read_period.h"
 #include "model/protection.h"
 
@@ -26,6 +27,7 @@ void keep_standing_period(const ledger::Ledger& ledger, ledger::Step& step) {
   for (const SpecPtr& known : {chain->spec, chain->committed().spec, next}) {
     if (!known) continue;
     spec.period_us = known->period_us;
+    if (spec.pool) spec.trigger = known->trigger;
     if (spec != *known) continue;
     if (spec.period_us != put->spec->period_us) put->grants.clear();
     put->spec = std::make_shared<const Spec>(std::move(spec));
@@ -40,6 +42,7 @@ SpecPtr with_standing_period(planner::Planner& planner, const PlantPtr& plant, c
   spec.books_headers.value = spec.attached;
   std::optional<planner::Planner> empty;
   const auto fits = [&] {
+    if (spec.pool && !analysis::derive_trigger(spec)) return false;
     if (!asks_for_protection(spec)) return planner.fits_when_empty(spec);
     return !std::holds_alternative<Refusal>((empty ? *empty : empty.emplace(plant)).plan(spec, {.explain = false}));
   };
@@ -53,6 +56,8 @@ SpecPtr with_standing_period(planner::Planner& planner, const PlantPtr& plant, c
     spec.period_us = is_last ? shortest_us : format::period_up_to(timing, spec.period_us - 1);
     if (is_last) break;
   }
+  if (spec.pool && !analysis::derive_trigger(spec))
+    std::tie(spec.period_us, spec.trigger) = std::tie(given->period_us, given->trigger);
   spec.books_headers.value = false;
   return std::make_shared<const Spec>(std::move(spec));
 }

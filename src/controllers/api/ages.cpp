@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "analysis/pool.h"
 #include "model/graph.h"
 
 namespace hollowmere::api {
@@ -17,6 +18,13 @@ constexpr std::int64_t kLeastTooOld = 3;
 
 bool is_too_old(const Ages& ages) {
   return ages.too_old >= kLeastTooOld && 1'000 * ages.too_old > ages.recent.samples();
+}
+
+// A pool's proof allows a few frames beyond the rate, and chance may bring more for a while.
+bool contradicts(const Ages& ages, const Spec& spec) {
+  const double by_chance =
+      kLeastTooOld + 2 * analysis::whole_max_miss(spec) * static_cast<double>(ages.recent.samples());
+  return static_cast<double>(ages.beyond_rate) > (spec.pool ? by_chance : 0);
 }
 
 AgesByChain ages_in(const controller::Cluster& cluster) {
@@ -70,7 +78,8 @@ void note_ages(Census& census, const controller::Cluster& cluster) {
     if (chain->over()) continue;
     const std::vector<Ages> own = ages_of(all, *chain->spec);
     if (std::ranges::any_of(own, is_too_old)) census.too_old.push_back(chain->id());
-    if (std::ranges::any_of(own, &Ages::beyond_rate)) census.beyond_rate.push_back(chain->id());
+    if (std::ranges::any_of(own, [&](const Ages& ages) { return contradicts(ages, *chain->spec); }))
+      census.beyond_rate.push_back(chain->id());
   }
   std::ranges::sort(census.too_old);
   std::ranges::sort(census.beyond_rate);

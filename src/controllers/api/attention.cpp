@@ -290,7 +290,13 @@ std::vector<Shortfall> shortfalls(const ledger::Tables& tables, const Census& ce
       {"too_old", false, "with pictures that are older than the deadline",
        [ids = census.too_old](const Chain& chain) { return std::ranges::binary_search(ids, chain.id()); }},
       {"beyond_rate", false, "with more frames than its trigger allows",
-       [ids = census.beyond_rate](const Chain& chain) { return std::ranges::binary_search(ids, chain.id()); }},
+       [ids = census.beyond_rate](const Chain& chain) {
+         return !chain.spec->pool && std::ranges::binary_search(ids, chain.id());
+       }},
+      {"beyond_pool", false, "whose pool's cameras fire more often than it declares, or together",
+       [ids = census.beyond_rate](const Chain& chain) {
+         return chain.spec->pool && std::ranges::binary_search(ids, chain.id());
+       }},
       {"unconfirmed", false, "with an order that a source has not confirmed",
        [&tables, now_us = census.now_us](const Chain& chain) {
          return is_unconfirmed_for_long(chain, tables, now_us);

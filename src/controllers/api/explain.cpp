@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analysis/declared_jitter.h"
+#include "analysis/pool.h"
 #include "analysis/proof.h"
 #include "analysis/rate_advice.h"
 #include "api/ages.h"
@@ -280,7 +281,7 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
       .add("sink", plant.nodes()[spec.sink].id)
       .add("deadline_us", spec.deadline_us)
       .add("period_us", Cycles(spec).length_us())
-      .add("max_miss", spec.max_miss)
+      .add("max_miss", analysis::whole_max_miss(spec))
       .add("slot_us", plant.timing().slot_us);
   add_cast(out, plant, spec);
   add_nodes(out, "without", plant, chain.without);
@@ -288,6 +289,14 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
   if (spec.rate) add_rate(out, plant, spec);
   if (spec.trigger)
     Object(out.key("trigger")).add("min_gap_us", spec.trigger.min_gap_us).add("burst", spec.trigger.burst);
+  if (spec.pool) {
+    Object(out.key("pool"))
+        .add("cameras", spec.pool.cameras)
+        .add("min_gap_us", spec.pool.min_gap_us)
+        .add("seats", +spec.pool.seats)
+        .add("seat", +spec.pool.seat)
+        .add("beyond_rate_bound", analysis::beyond_rate_bound(spec.pool, spec.trigger));
+  }
   if (chain.change_id() != 0) out.add("change_id", chain.change_id());
   format::write_waits(out.text(), chain, plant);
   if (chain.timed) format::write_next(out.key("next"), chain, plant);
