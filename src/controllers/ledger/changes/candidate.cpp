@@ -176,7 +176,8 @@ Micros instant_back(const Tables& tables, const Draft& chain, const Candidate& c
   return candidate.from_us != 0 && candidate.from_us < back_us && !candidate.overlaps ? back_us : 0;
 }
 
-// The immediate candidate has other sinks, and its sources have yet to say where they switch.
+// The immediate candidate has other sinks, or simulated ones on other hosts, and its sources have yet to say where they
+// switch.
 bool may_serve_former_sinks(const Tables& tables, const Draft& chain) {
   const Candidate& candidate = *chain.immediate;
   if (!candidate.version || candidate.at || candidate.overlaps || candidate.from_us == 0 ||
@@ -184,8 +185,13 @@ bool may_serve_former_sinks(const Tables& tables, const Draft& chain) {
     return false;
   const Spec& old = *chain.committed.spec;
   const Spec& next = *candidate.version->spec;
+  const auto changes_hosts = [&](const SinkHost& former) {
+    return !old.attached && !candidate.version->grants.empty() &&
+           sink_host(*tables.plant, *candidate.version->grants.front().grant, former.sink) != former.host;
+  };
   return old.attached == next.attached &&
-         !std::ranges::equal(sinks_of(old), sinks_of(next), {}, &Sink::node, &Sink::node);
+         (!std::ranges::equal(sinks_of(old), sinks_of(next), {}, &Sink::node, &Sink::node) ||
+          (chain.duty && std::ranges::any_of(chain.duty->hosts, changes_hosts)));
 }
 
 void end_candidate(const Tables& tables, Version& version, Micros back_us) {

@@ -17,8 +17,8 @@ void follow_stints(const Chain* before, ChainRecord& chain, const Version* versi
 // Cycles that do not end by then were not due. Does nothing to a chain that has no duty.
 void end_duty(ChainRecord& chain, Micros until_us);
 
-// An operator may commit a move to other sinks before the sources have said where they switch. The duty then stays with
-// the former version's sinks, which may still be getting the frames.
+// An operator may commit a move to other sinks or hosts before the sources have said where they switch. The duty then
+// stays with the former version's sinks, which may still be getting the frames.
 bool has_former_duty(const ChainRecord& chain, const Version& committed);
 // Ends that. The sources have switched at that time, or else as they were told.
 void pass_former_duty(const Plant& plant, ChainRecord& chain, const Version& committed, Micros switched_us = 0);
