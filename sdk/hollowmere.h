@@ -83,7 +83,7 @@ struct hm_turn {
    * NULL in a word about the path; see `watches_path`. */
   const char* tag;
   size_t tag_length;
-  int may_have_skipped; /* beyond `skipped`, parts before this word may have had none, and nobody knows how many */
+  int may_have_skipped; /* beyond `skipped`, frames before this one may have had no word, and nobody knows how many */
   /* The rest is private. */
   const char* memory;
   uint64_t origins_offset;
@@ -737,16 +737,19 @@ static inline const int64_t* hm_lease_of_(const struct hm_program* self, const s
               ->lease_us;
 }
 
+/* No answer is of use that comes 0.1 s after `finish_by_us`, and another host may have the camera by then. */
 static inline void hm_drop_if_overtaken_(struct hm_program* self) {
-  if (self->taken != 1 || !hm_has_ended_(hm_lease_of_(self, &self->records[0]))) return;
-  hm_answer_(self, 0, HM_TOOK_LATE, 0);
+  if (self->taken != 1) return;
+  const int is_over = self->attach.role == HM_SOURCE && hm_now_us() - 100000 > self->records[0].finish_by_us;
+  if (!is_over && !hm_has_ended_(hm_lease_of_(self, &self->records[0]))) return;
+  hm_answer_(self, 0, is_over ? HM_GAVE_UP : HM_TOOK_LATE, 0);
   self->taken = 0;
 }
 
 /* This also counts the words that were lost with an agent or a lease. */
 static inline void hm_count_skipped_(struct hm_program* self, const struct hm_agent_record* record,
                                      struct hm_turn* turn) {
-  const uint64_t before = record->parts - (record->subject == HM_OF_PART);
+  const uint64_t before = record->parts - (record->subject != HM_OF_PATH);
   const int goes_on = record->run != 0 && record->run == self->run;
   turn->skipped = goes_on ? (uint32_t)(before - self->parts) : record->skipped;
   turn->may_have_skipped = record->run != 0 && !goes_on && before != record->skipped;

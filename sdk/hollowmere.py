@@ -32,6 +32,7 @@ from typing import Any, Callable, Collection, ContextManager, Generic, Iterable,
 __all__ = ["Group", "Program", "Result", "Source", "Turn", "now_us", "send_batch", "sink", "source", "stage"]
 
 _SOURCE, _STAGE, _SINK = 1, 2, 3
+_MOST_LATE_US = 100_000  # no answer is of use that comes so long after `finish_by_us`
 _ATTACH, _ATTACHED, _REFUSED, _READY, _TURN, _DONE, _RESULT, _BELL, _PUSH, _WATCH = range(1, 11)
 _OF_PERIOD, _OF_PART, _OF_PATH = range(3)
 _IS_TAKEN, _BEYOND_RATE, _NOT_RUNNING, _TOO_LARGE, _NO_SUCH_RECIPE, _TOO_MANY = range(6)
@@ -564,7 +565,7 @@ class Result(_Instance):
     cause: str | None = None  # why there is no payload
     hop: str | None = None  # where its frame was dropped, if that is known: such as "edge-1" or "sw-1 -> edge-1"
     skipped: int  # words left out just before this one: the sink was too slow for them, or a part's tag was lost
-    may_have_skipped = False  # beyond those, parts before this word may have had none, and nobody knows how many
+    may_have_skipped = False  # beyond those, frames before this one may have had no word, and nobody knows how many
     state_reset = False  # a stage's state has begun anew since the last payload that any program of this sink got
 
     def __init__(self, connection: _Connection, record: _Record):
@@ -678,7 +679,7 @@ class Program(Generic[_Item]):
         self._group: Group | None = None
         self._retry_at = 0.0
         self._is_too_slow = self._has_had_turn = False
-        self._is_stage, self._habit = role == _STAGE, _Habit()
+        self._role, self._is_stage, self._habit = role, role == _STAGE, _Habit()
         self._back_by_us: int | None = None  # a sink that keeps up asks for its next result by then
         self._results_since_slow = _SLOW_AGAIN_WITHIN
         self._last_reset = self._told_reset = 0  # the instances of those that a sink has got, and has been told of
@@ -750,7 +751,7 @@ class Program(Generic[_Item]):
             self._is_too_slow, self._results_since_slow = self._results_since_slow <= _SLOW_AGAIN_WITHIN, 0
 
     def _receive(self, connection: _Connection, whole_batch: bool, end: float) -> list[_Item] | None:
-        """Empty after the welcome, and None after a result that another host may have overtaken."""
+        """Empty after the welcome, and None after a result or a source's turn that another host may have overtaken."""
         is_welcome = not connection.memory
         record = connection.receive()
         self.problem = None
@@ -761,6 +762,9 @@ class Program(Generic[_Item]):
         item = self._item(connection, record)
         if isinstance(item, Result):
             return self._hand_out(connection, item, end)
+        if self._role == _SOURCE and now_us() > record.finish_by_us + _MOST_LATE_US:
+            item.fail()
+            return None
         items = [item]
         while whole_batch and record.frames_after and connection.wait(_REST_OF_BATCH_MS) and (
                 record := connection.receive()):
@@ -788,7 +792,7 @@ class Program(Generic[_Item]):
 
     def _count_skipped(self, result: Result, record: _Record) -> None:
         """This also counts the words that were lost with an agent or a lease."""
-        before = record.parts - (record.subject == _OF_PART)
+        before = record.parts - (record.subject != _OF_PATH)
         if record.run == self._run:
             result.skipped = before - self._parts
         else:

@@ -223,6 +223,7 @@ TEST_F(Attached, ATurnIsNotDroppedForTheTimeThatAnotherChainsFramesTake) {
 }
 
 TEST_F(Attached, ASourceThatWaitsForItsReleaseGetsEachTurn) {
+  go_ahead_of_the_sink();
   hm_program& camera = attach(kSource);
   const auto call_at = [&](std::uint64_t tag, Duration time) {
     agent->call(kSource, {.tag = tag, .instance = {"c1"}, .finish_by = now + time}, now);

@@ -20,6 +20,7 @@ using ::testing::Field;
 
 class Groups : public ::testing::Test, public Rig {
  protected:
+  Groups() { now = host_time(monotonic_now()) + 1h; }  // a source leaves out a turn that is long past by the real clock
   ~Groups() override { hm_group_close(&group); }
 
   static Program source(std::size_t number) { return {Role::source, "plc", "c" + std::to_string(number)}; }

@@ -66,6 +66,7 @@ TEST_F(WithState, AStateThatDoesNotFitFailsItsTurn) {
 }
 
 TEST_F(WithState, ASourceSaysWhenItTookItsFrameButNotByAnotherClock) {
+  now = host_time(monotonic_now()) + 1h;  // a source leaves out a turn that is long past by the real clock
   hm_program& camera = attach(kCamera);
   const Micros taken_us = hm_now_us() - 5'000;
   give(kCamera, camera, plain_turn());

@@ -53,6 +53,32 @@ for result in itertools.islice(hollowmere.sink("plc-1", "c"), 20):
     print(result.cause or "ok", result.instance, result.skipped)
     time.sleep(2 * result.period_us / 1e6)
 """
+# Both sleep for half a second after each turn, and print how long after its `finish_by_us` they asked for it.
+SLEEPY_C_SOURCE = r"""
+#include <hollowmere.h>
+int main(void) {
+  struct hm_program source;
+  struct hm_turn turn;
+  hm_open(&source, HM_SOURCE, "cam-1", "c", NULL);
+  for (int left = 3; left > 0;) {
+    const int64_t asked_us = hm_now_us();
+    if (!hm_next(&source, &turn, -1)) continue;
+    printf("%ld\n", (long)(asked_us - turn.finish_by_us));
+    hm_done(&source, 0);
+    usleep(500000);
+    --left;
+  }
+}
+"""
+SLEEPY_PYTHON_SOURCE = """
+import hollowmere, time
+source = hollowmere.source("cam-1", "c")
+for _ in range(3):
+    asked_us, turn = hollowmere.now_us(), source.next()
+    print(asked_us - turn.finish_by_us)
+    turn.done(0)
+    time.sleep(0.5)
+"""
 # Both attach twice, and each time take one frame and fork a child that leaves.
 PINNING_C_STAGE = r"""
 #include <hollowmere.h>
@@ -186,6 +212,13 @@ class SdkTest(harness.TestCase):
             self.attach("stage", name, "model")
             child.kill()
             wait_for(lambda: self.processes("count-spots") == 0, "it to go")
+
+    def test_n2383_a_source_that_wakes_gets_no_turn_that_is_long_past(self):
+        self.cluster.put(harness.chain("c", attached=True, stages=[], deadline_us=200_000))
+        self.spawn(sys.executable, "-B", "-c", "import hollowmere\nfor _ in hollowmere.sink('plc-1', 'c'): pass")
+        for argv in ([sys.executable, "-B", "-c", SLEEPY_PYTHON_SOURCE], [self.compile(SLEEPY_C_SOURCE)]):
+            output, _ = self.spawn(*argv, stdout=subprocess.PIPE, text=True).communicate(timeout=harness.PATIENCE_S)
+            self.assertLessEqual(max(map(int, output.split())), 100_000, argv[0])
 
     def test_a_sink_that_is_too_slow_gets_results_in_time_and_a_count_of_the_others(self):
         self.spawn(sys.executable, "-B", "-c", SOURCE)

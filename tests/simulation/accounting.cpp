@@ -81,6 +81,25 @@ class Accounting {
     }
   }
 
+  // Whatever has failed, a cycle between two words is missing only if the later one says so.
+  void require_gaps_told(std::vector<Frame> heard) const {
+    std::ranges::stable_sort(heard, {}, [](const Frame& frame) { return std::tie(frame.node, frame.instance_us); });
+    for (std::size_t index = 1; index < heard.size(); ++index) {
+      const Frame& earlier = heard[index - 1];
+      const Frame& later = heard[index];
+      const auto is_of_both = [&](const SpecPtr& spec) { return Cycles(*spec).length_us() == later.period_us; };
+      if (earlier.node != later.node || was_over(earlier.at, later.at) || !std::ranges::all_of(named_, is_of_both) ||
+          std::ranges::any_of(named_, [](const SpecPtr& spec) { return static_cast<bool>(spec->rate); }))
+        continue;
+      const std::int64_t missing = later.instance_us / later.period_us - earlier.instance_us / later.period_us - 1;
+      if (later.skipped > 0) world_.count("cycles that a sink's word counted as skipped", later.skipped);
+      if (missing > 0 && later.may_have_skipped) world_.count("gaps of cycles whose length nobody knew");
+      world_.require(later.may_have_skipped ? later.skipped <= missing : later.skipped == missing,
+                     "the sink of {} missed {} cycles before {}, and was told of {}", id_, missing, later.instance_us,
+                     later.skipped);
+    }
+  }
+
   void require_specs_in_order(const std::vector<Frame>& heard) const {
     std::map<std::pair<std::string, NodeIndex>, std::size_t> reached;  // by sink
     for (const Frame& frame : heard) {
@@ -315,6 +334,7 @@ void require_frames_accounted_for(World& world, const Record& record, const Prog
     accounting.require_one_for_each_period(log.heard, "sink");
     accounting.require_one_host_for_each_period(log.sent, "source");
     accounting.require_one_host_for_each_period(log.heard, "sink");
+    accounting.require_gaps_told(log.heard);
     accounting.require_specs_in_order(log.heard);
     accounting.require_heard(log);
     accounting.require_parts_in_time(programs.parts.log_of(id));

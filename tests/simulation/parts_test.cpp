@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "analysis/pool.h"
 #include "model/hosted.h"
 #include "model/segment.h"
 #include "simulation/script.h"
@@ -45,9 +46,10 @@ class PartLine : public Script {
   PartLine& operator=(const PartLine&) = delete;
 
   // Each of the camera's hosts gets the picture, so long after its trigger.
-  void trigger(Micros cable_us = 0) {
+  void trigger(Micros cable_us = 0, bool has_picture = true) {
     const attachment::Program source{attachment::Role::source, plant->nodes()[camera_of(0)].id, spec.id};
-    const attachment::Push push = parts.trigger(source, world.any_of(std::array{"", "1", "2"}), spec.bytes, tag_bytes);
+    attachment::Push push = parts.trigger(source, world.any_of(std::array{"", "1", "2"}), spec.bytes, tag_bytes);
+    if (!has_picture) push.frame.reset();
     world.after(cable_us, [this, push, cable_us] {
       for (const NodeIndex node : possible_hosts(*plant, camera_of(0))) {
         if (const Agents::Host& host = agents.host_of(node); host.machine) host.machine->push(push, cable_us);
@@ -209,6 +211,60 @@ TEST(TriggeredCamera, AResultIsHeldUntilItsTimeAfterTheTriggerAndThePathIsToldMe
     EXPECT_NEAR(word.at - plant.log().pushed[word.number].at, plant.spec.deliver_at_us, 1'000);
   EXPECT_GT(plant.log().of_path.size(), 15);
   EXPECT_THAT(plant.log().of_path, ::testing::Each(::testing::Field(&Parts::Heard::cause, Cause::nothing)));
+}
+
+TEST(TriggeredCamera, N2804ACauseComesNoSoonerThanAResultWould) {
+  PartLine plant(Wiring::two_hosts);
+  plant.spec.bytes = 200'000;
+  plant.spec.deadline_us = 400'000;
+  plant.spec.deliver_at_us = 300'000;
+  plant.admit(plant.spec);
+  for (int part = 0; part < 60; ++part) {
+    if (part == 30) plant.set_mode(plant.cameras_host(), Mode::draining);
+    plant.trigger();
+    plant.run(7'000);
+    plant.trigger();  // beyond the rate
+    plant.run(60'000);
+    plant.trigger(0, false);
+    plant.run(61'300);
+  }
+  plant.run(kSecond);
+  ASSERT_GT(plant.heard().size(), 150);
+  for (const Parts::Heard& word : plant.heard())
+    EXPECT_GT(word.at - plant.log().pushed[word.number].at, plant.spec.deliver_at_us - 1'000) << word.number;
+}
+
+TEST(TriggeredCamera, N2743NoTwoHostsTakeAPartBeforeACamerasFirstStint) {
+  PartLine plant(Wiring::two_hosts);
+  plant.admit(plant.spec);
+  plant.run_parts(500 * kMillisecond);
+  const NodeIndex former = plant.cameras_host();
+  ASSERT_FALSE(plant.retire("c").refusal);
+  plant.set_mode(former, Mode::cordoned);
+  plant.run(900 * kMillisecond);
+  ASSERT_FALSE(plant.put(plant.spec).refusal);
+  plant.run_parts(kSecond);
+  ASSERT_NE(plant.cameras_host(), former);
+  for (const Parts::Pushed& part : plant.log().pushed) EXPECT_LE(part.takers.size(), 1);
+}
+
+TEST_P(TriggeredLine, APoolsSeatHasResultsForItsShareOfIndependentCameras) {
+  PartLine plant(GetParam());
+  plant.spec.pool = {.min_gap_us = kSecond, .cameras = 90, .seats = 3, .seat = 1};
+  plant.spec.max_miss = kMaxMiss / 2;
+  ASSERT_TRUE(analysis::derive_trigger(plant.spec));
+  plant.admit(plant.spec);
+  std::vector<Micros> phases(plant.spec.pool.cameras);
+  for (Micros& phase_us : phases) phase_us = plant.world.between(0, kSecond - 1);
+  std::ranges::sort(phases);
+  const Micros began_us = plant.world.now();
+  for (std::size_t frame = 0; frame < 3 * phases.size(); frame += plant.spec.pool.seats) {
+    const auto round = static_cast<Micros>(frame / phases.size());
+    plant.run(began_us + round * kSecond + phases[frame % phases.size()] - plant.world.now());
+    plant.trigger();
+  }
+  plant.run(plant.spec.deadline_us);
+  EXPECT_THAT(plant.causes(), ::testing::Each(Cause::none));
 }
 
 TEST(TriggeredCamera, N2801TheSinksNextHostTellsOfThePathOnlyAfterTheLastHeldResult) {

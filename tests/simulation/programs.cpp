@@ -201,13 +201,17 @@ void Programs::hear(const Program& sink, NodeIndex agent, const attachment::Resu
   const bool is_result = result.cause == attachment::Cause::none;
   if (is_result) logs_[instance.chain].answers.push_back({sink, world_.now()});
   if (result.part_tag || result.is_idle) return parts.hear(sink, agent, result, is_late);
-  world_.trace("sink {} on {} hears of {}, with cause {}", instance.chain, sink.node, micros(instance.name),
-               static_cast<int>(result.cause));
+  const attachment::Place last = std::exchange(places_[{sink, agent}], result.place);
+  const std::uint64_t before = result.place.parts - 1;
+  const auto skipped = static_cast<std::uint32_t>(last.run == result.place.run ? before - last.parts : result.skipped);
+  const bool may_have_skipped = last.run != result.place.run && before != result.skipped;
+  world_.trace("sink {} on {} hears of {}, with cause {}; {}{} are skipped", instance.chain, sink.node,
+               micros(instance.name), static_cast<int>(result.cause), may_have_skipped ? "at least " : "", skipped);
   if (is_result) states.hear(sink, result, past_of(result.payload));
   if (on_result) on_result(result);
   logs_[instance.chain].heard.push_back({sink.node, micros(instance.name), micros(instance.period), world_.now(),
                                          is_result ? mark_of(world_, result.payload, instance).trail : 0, result.cause,
-                                         0, agent, is_late});
+                                         0, agent, is_late, skipped, may_have_skipped});
 }
 
 }  // namespace hollowmere::simulation

@@ -44,9 +44,11 @@ class Programs {
     Micros at = 0;            // in the world's time
     std::uint64_t trail = 0;  // of a result; 0 for a cause
     attachment::Cause cause = attachment::Cause::none;
-    std::int32_t bytes = 0;  // that a source may send
-    NodeIndex agent = 0;     // a hosted device has a process of its program on each host
-    bool is_late = false;    // its sink was told after the deadline
+    std::int32_t bytes = 0;     // that a source may send
+    NodeIndex agent = 0;        // a hosted device has a process of its program on each host
+    bool is_late = false;       // its sink was told after the deadline
+    std::uint32_t skipped = 0;  // these two as the SDK would give them
+    bool may_have_skipped = false;
   };
   // How a turn ended, or that a sink took a result.
   struct Answer {
@@ -111,6 +113,8 @@ class Programs {
   // By chain and trail: the only camera behind the last such payload, or none after a join.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> cameras_;
   std::map<std::string, Micros> stopped_until_;  // by camera
+  std::map<std::pair<attachment::Program, NodeIndex>, attachment::Place>
+      places_;  // of each sink's last word on each agent
   Micros models_mended_at_ = kNever;
 };
 

@@ -35,6 +35,28 @@ TEST_P(Stints, AnAlarmThatEndsWhileTheRepairLoadsGivesThemBack) {
   }
 }
 
+TEST(EarlyCommit, N2842ASimulatedSinksDutyStaysWithTheHostThatStillGetsTheFrames) {
+  TwoHosts plant(false);
+  plant.spec.attached = false;
+  plant.spec.stages[0].on = {edge_of(2)};
+  plant.start();
+  plant.set_mode(plant.former, Mode::cordoned);
+  plant.spec.bytes += 20'000;
+  plant.spec.period_us *= 2;
+  plant.record.on_revision.emplace_back([&](const ledger::StatusChange& change) {
+    const Candidate* own = change.after->immediate();
+    if (own != nullptr && own->from_us != 0 && plant.breakdowns.all().empty())
+      plant.breakdowns.inflict(TwoHosts::Kind::cut_management, edge_of(2));
+  });
+  const ChangeId move = plant.put(plant.spec).changes.at(0);
+  ASSERT_TRUE(plant.world.run_until(kSecond, [&] { return plant.state_of(move) == ChangeState::trial; }));
+  ASSERT_FALSE(plant.commit(move).refusal);
+  EXPECT_EQ(sink_host(*plant.status("c")->duty), plant.former);
+  plant.breakdowns.heal();
+  plant.run(2 * kSecond);
+  EXPECT_EQ(sink_host(*plant.status("c")->duty), plant.spare());
+}
+
 // The PLC's stint waits for the new camera to confirm its instant.
 TEST(AnotherCameraAndHost, N2054TheSwitchLosesNoCycle) {
   TwoHosts plant(false, 100'000);
@@ -80,6 +102,40 @@ TEST_P(Stints, AHostThatWakesFromAPauseRepeatsNothing) {
     plant.breakdowns.heal();
     plant.run(kSecond);
     plant.expect_no_cycle_twice();
+  }
+}
+
+TEST_P(Stints, N2800TheNextHostCountsTheWordsThatAPausedOneHasLeftOut) {
+  std::uint32_t skipped = 0;
+  for (Micros pause_us = 60 * kMillisecond; pause_us <= 400 * kMillisecond; pause_us += 20 * kMillisecond) {
+    SCOPED_TRACE(pause_us);
+    TwoHosts plant(GetParam());
+    plant.start();
+    plant.breakdowns.inflict(TwoHosts::Kind::pause, plant.former);
+    plant.run(pause_us);
+    plant.breakdowns.heal();
+    plant.run(kSecond);
+    const TwoHosts::Frames heard = plant.heard();
+    for (std::size_t next = 1; next < heard.size(); ++next) {
+      const Micros period_us = plant.spec.period_us;
+      EXPECT_EQ(heard[next].skipped, heard[next].instance_us / period_us - heard[next - 1].instance_us / period_us - 1);
+      EXPECT_FALSE(heard[next].skipped > 0 && heard[next].may_have_skipped);
+      skipped += heard[next].skipped;
+    }
+  }
+  EXPECT_GT(skipped, 0U);
+}
+
+TEST_P(Stints, N2800TheSinkIsInDoubtAfterADeadHostButNotAfterADrainedOne) {
+  for (const bool dies : {false, true}) {
+    TwoHosts plant(GetParam());
+    plant.start();
+    dies ? void(plant.breakdowns.inflict(TwoHosts::Kind::kill, plant.former))
+         : plant.set_mode(plant.former, Mode::draining);
+    plant.run(3 * kSecond);
+    ASSERT_EQ(plant.heard().back().agent, plant.spare());
+    // Its first word is in doubt in any case.
+    EXPECT_EQ(std::ranges::count_if(plant.heard(), &Programs::Frame::may_have_skipped), dies ? 2 : 1);
   }
 }
 

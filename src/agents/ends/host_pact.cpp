@@ -14,7 +14,7 @@ constexpr Micros kMostClockLead = 100 * kMillisecond;
 
 // It does not depend on the numbers, so news that has fitted in one word fits in the next.
 std::size_t most_bytes_of(const protocol::EndNews& news) {
-  return 122 + news.chain.size() + 48 * (news.stints.size() + (news.parts ? 1 : 0));
+  return 122 + news.chain.size() + 48 * (news.stints.size() + (news.parts || news.cycles ? 1 : 0));
 }
 
 bool has(const std::vector<NodeIndex>& nodes, NodeIndex node) { return std::ranges::count(nodes, node) > 0; }
@@ -56,6 +56,11 @@ Micros lead_of(NodeIndex host, Micros lost_us, std::span<const Stint> stints) {
 // Only a clock that has jumped ahead serves such an instance, and no line must stand still until that time.
 bool is_far_ahead(const Instance& instance, Micros now_us) {
   return instance.start_us - (instance.end_us - instance.start_us) > now_us + kSecond;
+}
+
+template <class Told>
+void keep_later(std::optional<Told>& kept, const std::optional<Told>& other) {
+  if (other && (!kept || other->until_us > kept->until_us)) kept = other;
 }
 
 bool is_sound(const protocol::EndNews& news, Micros now_us) {
@@ -336,7 +341,8 @@ bool HostPact::take(const protocol::EndNews& news, Line& line, const Moment& now
       std::tie(news.served_us, news.served_cycle_from_us, news.served_cycle_until_us);
   if (news.served_us != 0 && served.name_us > end.served_by_others.name_us && !is_far_ahead(served, now.plant))
     end.served_by_others = served;
-  if (news.parts && (!end.far_parts || news.parts->until_us > end.far_parts->until_us)) end.far_parts = news.parts;
+  keep_later(end.told_by_others.parts, news.parts);
+  keep_later(end.told_by_others.cycles, news.cycles);
   if (is_new || news.version > end.version) return adopt(key, news.version, news.stints, now);
   // While the newer list is on its way, repeats of the older one must not keep it from being echoed.
   if (news.stints != end.stints && std::ranges::count(line.untold, key, &Untold::key) == 0) tell(line, key);
@@ -350,14 +356,14 @@ void HostPact::note_backlog(const Key& key, Micros until_us) {
   tell_at_once(key);
 }
 
-void HostPact::hand_on(const Key& key, const protocol::PartsTold& parts) {
+void HostPact::hand_on(const Key& key, const Told& told) {
   const auto found = ends_.find(key);
-  if (found != ends_.end() && std::exchange(found->second.parts, parts) != parts) tell_at_once(key);
+  if (found != ends_.end() && std::exchange(found->second.told, told) != told) tell_at_once(key);
 }
 
-std::optional<protocol::PartsTold> HostPact::handed_on(const Key& key) const {
+HostPact::Told HostPact::handed_on(const Key& key) const {
   const auto found = ends_.find(key);
-  return found == ends_.end() ? std::nullopt : found->second.far_parts;
+  return found == ends_.end() ? Told() : found->second.told_by_others;
 }
 
 void HostPact::tell_at_once(const Key& key) {
@@ -427,7 +433,8 @@ protocol::HostWord HostPact::word_for(const Pair& pair, Line& line, const Moment
           std::tie(end.served.name_us, end.served.start_us, end.served.end_us);
     }
     news.backlog_until_us = end.backlog_until_us;
-    news.parts = end.parts;
+    news.parts = end.told.parts;
+    news.cycles = end.told.cycles;
     bytes += most_bytes_of(news);
     if (bytes > kRoomForNews) break;
     untold.first_sent_local = std::min(untold.first_sent_local, line.sent_local);
@@ -459,7 +466,7 @@ void HostPact::on_clock_step(const Moment& now) {
     if (end.version.ledger_us > now.plant) end.version = {};
     end.kept_until_us = -kNever;
     end.kept_after_us = 0;
-    end.parts = end.far_parts = std::nullopt;
+    end.told = end.told_by_others = {};
     for (Instance* served : {&end.served, &end.served_by_others}) {
       if (is_far_ahead(*served, now.plant)) *served = {};
     }
@@ -491,10 +498,10 @@ bool HostPact::is_contested(const KeyView& key, Micros name_us, Micros now_local
          });
 }
 
-bool HostPact::serve(const KeyView& key, const Instance& instance, const Moment& now) {
+bool HostPact::may_be_served_elsewhere(const KeyView& key, const Instance& instance, const Moment& now) const {
   const auto found = ends_.find(key);
-  if (found == ends_.end()) return true;
-  End& end = found->second;
+  if (found == ends_.end()) return false;
+  const End& end = found->second;
   const auto may_serve_it = [&](const Ousted& one) {
     // A source has its turn a cycle ahead of its release, and the other host's grant may have any phase.
     const Micros lead_us = !key.second.is_source ? 0
@@ -503,9 +510,14 @@ bool HostPact::serve(const KeyView& key, const Instance& instance, const Moment&
     const Micros earliest_local = instance.start_us - lead_us - (now.plant - now.local);
     return one.from_us <= instance.name_us && std::min(earliest_local, now.local) < one.stops_local;
   };
-  if (!would_have_heard(key, now.local) || !instance.follows(end.served_by_others)) return false;
-  if (std::ranges::any_of(end.ousted, may_serve_it)) return false;
-  if (instance.name_us > end.served.name_us) end.served = instance;
+  return !instance.follows(end.served_by_others) || std::ranges::any_of(end.ousted, may_serve_it);
+}
+
+bool HostPact::serve(const KeyView& key, const Instance& instance, const Moment& now) {
+  const auto found = ends_.find(key);
+  if (found == ends_.end()) return true;
+  if (!would_have_heard(key, now.local) || may_be_served_elsewhere(key, instance, now)) return false;
+  if (instance.name_us > found->second.served.name_us) found->second.served = instance;
   return true;
 }
 

@@ -59,6 +59,13 @@ class HostPact {
     bool operator==(const Hosts&) const = default;
   };
 
+  // How far a sink has been told, as far as that is sure.
+  struct Told {
+    std::optional<protocol::PartsTold> parts;
+    std::optional<protocol::CyclesTold> cycles;
+    bool operator==(const Told&) const = default;
+  };
+
   explicit HostPact(std::uint64_t boot) : boot_(boot | 1) {}
 
   // By device.
@@ -83,8 +90,8 @@ class HostPact {
   std::vector<std::string> hear(const protocol::HostWord& word, const Moment& now);
   // A stint ends, and its program may yet act on some of its instances until then. With 0 it has none left.
   void note_backlog(const Key& key, Micros until_us);
-  // A sink's stint is over, and its program has heard of so many parts. The next host goes on from there.
-  void hand_on(const Key& key, const protocol::PartsTold& parts);
+  // A sink's stint is over, and its program has been told so much. The next host goes on from there.
+  void hand_on(const Key& key, const Told& told);
   // Call it whenever the clock has been read.
   void note_time(const Moment& now);
   void on_clock_step(const Moment& now);
@@ -94,7 +101,7 @@ class HostPact {
   [[nodiscard]] bool empty() const { return ends_.empty(); }
   [[nodiscard]] std::span<const Stint> stints_of(const Key& key) const;
   // The latest that another host has handed on.
-  [[nodiscard]] std::optional<protocol::PartsTold> handed_on(const Key& key) const;
+  [[nodiscard]] Told handed_on(const Key& key) const;
   [[nodiscard]] bool is_own(const Stint& stint) const;
   // No other host has a stint of it, or has been ousted.
   [[nodiscard]] bool is_undisputed(const KeyView& key) const;
@@ -117,6 +124,8 @@ class HostPact {
   [[nodiscard]] bool is_contested(const KeyView& key, Micros name_us, Micros now_local) const;
   // Another host's program may still act on earlier results, so later ones have to wait.
   [[nodiscard]] bool is_behind_backlog(const Key& key, const Moment& now) const;
+  // Another host has served that instance or a later one, or may have done so without saying it.
+  [[nodiscard]] bool may_be_served_elsewhere(const KeyView& key, const Instance& instance, const Moment& now) const;
   // Whether both rules let this agent serve an instance of its own stint now, and no other host can have served it or
   // a later one. It then counts as served.
   bool serve(const KeyView& key, const Instance& instance, const Moment& now);
@@ -145,8 +154,8 @@ class HostPact {
     Instance served_by_others;
     Micros backlog_until_us = 0;
     std::map<NodeIndex, Backlog> far_backlogs;
-    std::optional<protocol::PartsTold> parts;
-    std::optional<protocol::PartsTold> far_parts;
+    Told told;
+    Told told_by_others;
     Micros forget_local = kNever;
     // These two while its chain awaits a repair: since when, as far as this agent is sure, and the last answer that
     // counts.

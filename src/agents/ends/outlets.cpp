@@ -214,7 +214,8 @@ void Outlets::remove(const Flow& flow, const Moment& now) {
 void Outlets::follow_stints(const std::string& chain, const Moment& now) {
   for (auto found = outlets_.lower_bound({chain, 0}); found != outlets_.end() && found->first.first == chain; ++found) {
     found->second.forecast.expect_until(stints_.last_handover_us(chain, {found->first.second}), now.plant);
-    wake(found->second, now.plant);
+    // The next host begins when it has this agent's answer, so that must say what a stall has left untold.
+    stints_.is_unsure_of(chain, {found->first.second}) ? advance(found->second, now) : wake(found->second, now.plant);
   }
 }
 
@@ -425,8 +426,10 @@ void Outlets::set_service(const Service& service, const Moment& now) {
 }
 
 void Outlets::on_taken(const attachment::Taken& taken) {
-  if (const auto last = last_parts_.extract(taken.tag); last && taken.cause == Cause::none) {
-    if (const auto outlet = outlets_.find(last.mapped()); outlet != outlets_.end() && outlet->second.parts) {
+  if (const auto last = last_words_.extract(taken.tag)) {
+    const auto outlet = outlets_.find(last.mapped());
+    if (outlet != outlets_.end() && taken.cause == Cause::absent) outlet->second.cycles.lose_count();
+    if (outlet != outlets_.end() && taken.cause == Cause::none && outlet->second.parts) {
       outlet->second.parts->note_taken();
       hand_on_parts(outlet->second);
     }
@@ -498,6 +501,12 @@ std::optional<Stints::Window> Outlets::window_of(const Outlet& outlet, Micros na
   return stints_.window_of(outlet.key->first, {outlet.key->second}, name_us);
 }
 
+// None if there is no such word, or if it is another host's.
+std::optional<Stints::Window> Outlets::window_of(const Outlet& outlet, const Next& next) const {
+  if (!next.missing && outlet.waiting.empty()) return std::nullopt;
+  return window_of(outlet, next.missing ? next.missing->name_us : outlet.waiting.begin()->first);
+}
+
 // A drain sends each frame by one grant, and a repair by both. Which of the two it is, only a controller's news tells.
 bool Outlets::may_be_only_copy(const Outlet& outlet, const Flow& flow) const {
   const protocol::HoldingView& holding = flow.holding;
@@ -543,7 +552,7 @@ Outlets::Next Outlets::next_in_stint(const Outlet& outlet, Micros from_us) const
 
 // The next host must overtake neither this agent, which may be late with a stint's last words, nor its program, which
 // may be behind by up to a deadline. So it is asked to wait for both. Returns when to look again.
-Micros Outlets::tell_of_backlog(const Outlet& outlet, const Next& next, const Moment& now) {
+Micros Outlets::tell_of_backlog(const Outlet& outlet, const std::optional<Stints::Window>& owed, const Moment& now) {
   const bool is_untaken = awaited_.contains(outlet.last_tag) && now.plant <= outlet.last_result.deadline_us;
   const auto window = is_untaken ? window_of(outlet, outlet.last_result.name_us) : std::nullopt;
   const bool holds_up = window && window->until_us < outlet.last_result.deadline_us;
@@ -552,9 +561,6 @@ Micros Outlets::tell_of_backlog(const Outlet& outlet, const Next& next, const Mo
   // It also waits for a word that was told so late that its lease outlasts the stint, as a cause may be.
   if (const Micros leased_us = leases_.outlasts_stint_until(*outlet.key, now); leased_us > until_us)
     std::tie(until_us, look_us) = std::pair(leased_us, now.plant + Stints::kRetryAfter);
-  const auto owed = next.missing              ? window_of(outlet, next.missing->name_us)
-                    : !outlet.waiting.empty() ? window_of(outlet, outlet.waiting.begin()->first)
-                                              : std::nullopt;
   if (owed && owed->until_us != kNever) {
     // Not before its own turn, or two hosts would wait for each other. And not long ahead, since it may fall deaf.
     const Micros ask_us = std::max(owed->from_us, owed->until_us - micros(timers::kTimeToHear));
@@ -565,34 +571,47 @@ Micros Outlets::tell_of_backlog(const Outlet& outlet, const Next& next, const Mo
   return look_us;
 }
 
-// Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
-void Outlets::advance(Outlet& outlet, const Moment& now) {
-  if (stints_.is_unsure_of(outlet.key->first, {outlet.key->second})) {
-    // That can last for hours, while results keep coming.
-    while (!outlet.waiting.empty() && outlet.waiting.begin()->second.frame.deadline_us < now.plant - kMostCatchUp)
-      outlet.waiting.erase(outlet.waiting.begin());
-    return wake(outlet, now.plant + Stints::kRetryAfter);
-  }
-  const Micros deadline_us = outlet.forecast.longest_deadline_us();
-  const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
-  const Micros from_us = std::max(now.plant - memory_us, untold_from_us(outlet, now));
-  Next next = next_in_stint(outlet, from_us);
-  for (; next.at_us <= now.plant; next = next_in_stint(outlet, from_us)) {
+// An agent that is unsure tells nothing. It only leaves out the words whose time is over in any case.
+Outlets::Next Outlets::tell_all_due(Outlet& outlet, Micros from_us, bool is_unsure, const Moment& now) {
+  const auto is_over = [&](const Next& next) {
+    const auto window = window_of(outlet, next);
+    return window && window->until_us < now.plant - micros(timers::kTickSlack);
+  };
+  for (;;) {
+    const Next next = next_in_stint(outlet, from_us);
+    if (next.at_us > now.plant || (is_unsure && !is_over(next))) return next;
     if (!next.missing) {
-      tell(outlet, std::move(outlet.waiting.extract(outlet.waiting.begin()).mapped()), now);
+      tell(outlet, std::move(outlet.waiting.extract(outlet.waiting.begin()).mapped()), is_unsure, now);
       continue;
     }
     const Fate fate = outlet.forecast.chances_of(*next.missing).has_other_grant ? Fate::lost : Fate::no_grant;
     outlet.forecast.miss(*next.missing);
-    tell(outlet, {*next.missing, {{.frame = {.fate = fate}}}}, now);
+    tell(outlet, {*next.missing, {{.frame = {.fate = fate}}}}, is_unsure, now);
+  }
+}
+
+// Tells all that is decided, sets the timer, and erases an outlet that has long had nothing to tell.
+void Outlets::advance(Outlet& outlet, const Moment& now) {
+  const bool is_unsure = stints_.is_unsure_of(outlet.key->first, {outlet.key->second});
+  const Micros deadline_us = outlet.forecast.longest_deadline_us();
+  const Micros memory_us = outlet.forecast.longest_cycle_us() + deadline_us + kMostCatchUp;
+  const Next next = tell_all_due(outlet, std::max(now.plant - memory_us, untold_from_us(outlet, now)), is_unsure, now);
+  const std::optional<Stints::Window> owed = window_of(outlet, next);
+  hand_on_parts(outlet);
+  const bool is_handed_on = hand_on_cycles(outlet, owed);
+  if (is_unsure) {
+    // That can last for hours, while results keep coming.
+    while (!outlet.waiting.empty() && outlet.waiting.begin()->second.frame.deadline_us < now.plant - kMostCatchUp)
+      outlet.waiting.erase(outlet.waiting.begin());
+    return wake(outlet, now.plant + Stints::kRetryAfter);
   }
   const Micros ask_us = outlet.keeper ? outlet.keeper->inquire(now, report_.testimonies) : kNever;
   auto& receipts = outlet.receipts;
   while (receipts.size() > 1 && std::next(receipts.begin())->first < now.plant - 2 * deadline_us)
     receipts.erase(receipts.begin());
   const Micros over_us = outlet.forecast.forget(now.plant - memory_us);
-  hand_on_parts(outlet);
-  const Micros look_us = tell_of_backlog(outlet, next, now);
+  const Micros look_us =
+      std::min(tell_of_backlog(outlet, owed, now), is_handed_on ? kNever : now.plant + Stints::kRetryAfter);
   leases_.renew(*outlet.key, now);
   wake(outlet, std::min({next.at_us, look_us, tell_of_path(outlet, now), outlet.forecast.empty() ? kNever : ask_us,
                          over_us == kNever ? kNever : over_us + memory_us + 1}));
@@ -620,12 +639,19 @@ void Outlets::pass_keeper(Outlet& outlet, Word& word, const Moment& now) {
   word.origins.clear();
 }
 
-void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
+void Outlets::tell(Outlet& outlet, Word word, bool is_unsure, const Moment& now) {
   const auto& [chain, sink] = *outlet.key;
   const Forecast::Frame& frame = word.frame;
   const dataplane::SimulatedNode* node = fabric_.node(sink);
-  const bool is_told = node != nullptr && !node->silent && !outlet.may_be_replaced && is_news(outlet, word, now) &&
-                       stints_.serve(chain, {sink}, frame);
+  const bool is_owed = node != nullptr && is_news(outlet, word, now);
+  const bool is_told =
+      is_owed && !node->silent && !is_unsure && !outlet.may_be_replaced && stints_.serve(chain, {sink}, frame);
+  if (is_owed && !outlet.triggered.contains(frame.generation) &&
+      (is_told || stints_.is_own_alone(chain, {sink}, frame))) {
+    if (!outlet.cycles.goes_on_with(frame))
+      outlet.cycles.resume_at(frame, stints_.handed_on(chain, sink).cycles, now.local);
+    if (!is_told) outlet.cycles.leave_out(frame);
+  }
   if (is_told && word.holding && word.message.is_alive()) pass_keeper(outlet, word, now);
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
@@ -665,6 +691,8 @@ void Outlets::tell(Outlet& outlet, Word word, const Moment& now) {
                             .lease = leases_.grant(*outlet.key, program, frame.name_us, now)};
   if (outlet.triggered.contains(frame.generation)) return tell_of_parts(outlet, program, std::move(result), word, now);
   if (outlet.parts) outlet.parts->lose_count();
+  outlet.cycles.tell(frame, result);
+  if (stints_.has_several_hosts(sink)) note_last_word(outlet, result.tag);
   host_.deliver(program, std::move(result));
 }
 
@@ -683,12 +711,12 @@ void Outlets::tell_of_parts(Outlet& outlet, const attachment::Program& sink, att
                             const Word& word, const Moment& now) {
   const NodeIndex node = outlet.key->second;
   const std::uint64_t own_tag = result.tag;
-  auto [words, parts] = outlet.parts->tell(std::move(result), word.message, stints_.handed_on(sink.name, node), now);
+  auto [words, parts] =
+      outlet.parts->tell(std::move(result), word.message, stints_.handed_on(sink.name, node).parts, now);
   if (!words.empty()) {
     std::uint64_t& tag = words.back().result.tag;
     if (tag == 0) tag = ++tags_;
-    last_parts_.erase(std::exchange(outlet.parts_tag, tag));
-    last_parts_[tag] = *outlet.key;
+    note_last_word(outlet, tag);
   }
   bool is_awaited = false;
   for (auto& [one, is_beyond_rate] : words) {
@@ -708,9 +736,29 @@ void Outlets::tell_of_parts(Outlet& outlet, const attachment::Program& sink, att
   if (outcome.parts > 0) report_.outcomes.push_back(outcome);
 }
 
+void Outlets::note_last_word(Outlet& outlet, std::uint64_t tag) {
+  last_words_.erase(std::exchange(outlet.last_word_tag, tag));
+  last_words_[tag] = *outlet.key;
+}
+
 void Outlets::hand_on_parts(const Outlet& outlet) {
-  const std::optional<protocol::PartsTold> told = outlet.parts ? outlet.parts->settled() : std::nullopt;
-  if (told && !window_of(outlet, told->until_us)) stints_.hand_on(outlet.key->first, outlet.key->second, *told);
+  const std::optional<protocol::PartsTold> told =
+      outlet.triggered.contains(outlet.last.generation) ? outlet.parts->settled() : std::nullopt;
+  if (told && !window_of(outlet, told->until_us))
+    stints_.hand_on(outlet.key->first, outlet.key->second, {.parts = told});
+}
+
+// Once the stint has no word left. Returns false while that waits for the sink's program to take the last word.
+bool Outlets::hand_on_cycles(const Outlet& outlet, const std::optional<Stints::Window>& owed) {
+  const std::optional<protocol::CyclesTold> told = outlet.cycles.settled();
+  if (!told || (owed && owed->first_us < told->until_us) || outlet.triggered.contains(outlet.last.generation))
+    return true;
+  if (last_words_.contains(outlet.last_word_tag)) return false;
+  // A program that is behind may have lost any of its words with their lease.
+  const auto last = outlet.receipts.find(outlet.last_result.name_us);
+  if (last == outlet.receipts.end() || last->second->fate == Fate::on_time)
+    stints_.hand_on(outlet.key->first, outlet.key->second, {.cycles = told});
+  return true;
 }
 
 Micros Outlets::tell_of_path(Outlet& outlet, const Moment& now) {
@@ -758,6 +806,7 @@ void Outlets::restart(const Moment& now, bool goes_back) {
     const bool goes_on = goes_back && outlet.last.period_us != 0 && outlet.last.name_us <= now.plant;
     outlet.known_from_us = goes_on ? outlet.last.start_us : kNever;
     if (!goes_on) outlet.last = {};
+    outlet.cycles = {};
     outlet.waiting.clear();
     outlet.givers.clear();
     outlet.receipts.clear();

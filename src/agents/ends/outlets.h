@@ -16,6 +16,7 @@
 #include "ends/part_words.h"
 #include "ends/sink_leases.h"
 #include "ends/stints.h"
+#include "ends/untold_cycles.h"
 #include "frames/host.h"
 #include "frames/message.h"
 #include "frames/orders.h"
@@ -120,9 +121,10 @@ class Outlets {
     absl::btree_map<Micros, ReceiptPtr> receipts;  // of the words for which a good copy can still come
     absl::btree_map<GrantId, Giver> givers;
     BroughtInputs brought;
+    UntoldCycles cycles;
     absl::btree_set<Revision> triggered;  // the generations whose specs are
     std::optional<PartWords> parts;       // once any is
-    std::uint64_t parts_tag = 0;          // of the last of those
+    std::uint64_t last_word_tag = 0;      // if that was of a part, or if another host may follow
     std::optional<Keeper> keeper;         // once a spec has had a stage with state for this sink
     ChainKey chain = kNoChain;
     std::int32_t priority = 0;
@@ -160,18 +162,22 @@ class Outlets {
   ReceiptPtr take(Outlet& outlet, Word&& word, const Moment& now);
   static Next next_word(const Outlet& outlet, Micros from_us);
   [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, Micros name_us) const;
+  [[nodiscard]] std::optional<Stints::Window> window_of(const Outlet& outlet, const Next& next) const;
   [[nodiscard]] bool may_be_only_copy(const Outlet& outlet, const Flow& flow) const;
   bool claim(const Outlet& outlet, const Flow& flow, const Forecast::Frame& frame, bool is_alive);
   [[nodiscard]] Next next_in_stint(const Outlet& outlet, Micros from_us) const;
-  Micros tell_of_backlog(const Outlet& outlet, const Next& next, const Moment& now);
+  Micros tell_of_backlog(const Outlet& outlet, const std::optional<Stints::Window>& owed, const Moment& now);
+  Next tell_all_due(Outlet& outlet, Micros from_us, bool is_unsure, const Moment& now);
   void advance(Outlet& outlet, const Moment& now);
   void wake(Outlet& outlet, Micros at_us);
   void pass_keeper(Outlet& outlet, Word& word, const Moment& now);
-  void tell(Outlet& outlet, Word word, const Moment& now);
   void note_drought(Outlet& outlet, const attachment::Program& sink, const Word& word);
+  void tell(Outlet& outlet, Word word, bool is_unsure, const Moment& now);
   void tell_of_parts(Outlet& outlet, const attachment::Program& sink, attachment::Result result, const Word& word,
                      const Moment& now);
+  void note_last_word(Outlet& outlet, std::uint64_t tag);
   void hand_on_parts(const Outlet& outlet);
+  bool hand_on_cycles(const Outlet& outlet, const std::optional<Stints::Window>& owed);
   // Returns when to look again.
   Micros tell_of_path(Outlet& outlet, const Moment& now);
   void count(Receipt& receipt);
@@ -190,7 +196,7 @@ class Outlets {
   std::uint64_t tags_ = 0;
   absl::flat_hash_map<std::uint64_t, ReceiptPtr> awaited_;  // by tag
   IndexedMap<Key, Outlet> outlets_;
-  absl::flat_hash_map<std::uint64_t, Key> last_parts_;  // by Outlet::parts_tag, until it is taken
+  absl::flat_hash_map<std::uint64_t, Key> last_words_;  // by Outlet::last_word_tag, until it is taken
   absl::btree_set<Timer> timers_;
 };
 

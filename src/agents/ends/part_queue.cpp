@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/graph.h"
+
 namespace hollowmere::carrier {
 namespace {
 
@@ -88,7 +90,12 @@ Message PartQueue::take(const Spec& spec, Micros instance_us, bool may_send, boo
   Message message{{.taken_us = instance_us, .content = Content::no_frame}};
   Label& label = message.label;
   manifest_.recipe = 0;
-  while (!waiting_.empty() && label.content == Content::no_frame) {
+  // A sink that asks for its words at a set time gets all of a message's at that of its frame, or of its instance.
+  const auto would_be_early = [&](const Waiting& one) {
+    return one.part.taken_us > instance_us + label.exposure_us.value_or(0) &&
+           std::ranges::any_of(sinks_of(spec), &Sink::deliver_at_us);
+  };
+  while (!waiting_.empty() && label.content == Content::no_frame && !would_be_early(waiting_.front())) {
     Waiting& first = waiting_.front();
     if (first.is_alive()) {
       if (!may_send || first.part.taken_us > instance_us) break;
@@ -101,7 +108,7 @@ Message PartQueue::take(const Spec& spec, Micros instance_us, bool may_send, boo
     if (first.part.fate >= Fate::absent) label.frame.fate = first.part.fate;
     name_first(instance_us);
   }
-  const bool ends = is_last && waiting_.size() <= kMostLeftOver;
+  const bool ends = is_last && waiting_.size() <= kMostLeftOver && std::ranges::none_of(waiting_, would_be_early);
   while (ends && !waiting_.empty()) {
     if (waiting_.front().is_alive()) waiting_.front().drop(Fate::no_grant);
     name_first(instance_us);

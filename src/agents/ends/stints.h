@@ -78,16 +78,25 @@ class Stints {
   [[nodiscard]] bool is_contested(const std::string& chain, const HostedEnd& end, Micros name_us) const {
     return !pact_.empty() && pact_.is_contested({chain, end}, name_us, now_.local);
   }
+  // No other host has served the instance, or can do so.
+  [[nodiscard]] bool is_own_alone(const std::string& chain, const HostedEnd& end, const Instance& instance) const {
+    return window_of(chain, end, instance.name_us) && !pact_.may_be_served_elsewhere({chain, end}, instance, now_);
+  }
+  // The ledger gives the instance to no host, since it lies before the first stint.
+  [[nodiscard]] bool is_before_all(const std::string& chain, const HostedEnd& end, Micros name_us) const {
+    const std::span<const Stint> stints = pact_.stints_of({chain, end});
+    return !stints.empty() && name_us < stints.front().from_us;
+  }
   // Call it for each turn and each word, once its window has begun. Returns whether this agent may give it.
   bool serve(const std::string& chain, const HostedEnd& end, const Instance& instance);
   // These three as in HostPact.
   void note_backlog(const std::string& chain, const HostedEnd& end, Micros until_us) {
     if (!pact_.empty()) pact_.note_backlog({chain, end}, until_us);
   }
-  void hand_on(const std::string& chain, NodeIndex sink, const protocol::PartsTold& parts) {
-    pact_.hand_on({chain, {sink}}, parts);
+  void hand_on(const std::string& chain, NodeIndex sink, const HostPact::Told& told) {
+    pact_.hand_on({chain, {sink}}, told);
   }
-  [[nodiscard]] std::optional<protocol::PartsTold> handed_on(const std::string& chain, NodeIndex sink) const {
+  [[nodiscard]] HostPact::Told handed_on(const std::string& chain, NodeIndex sink) const {
     return pact_.handed_on({chain, {sink}});
   }
   [[nodiscard]] bool is_hosted(NodeIndex device) const;

@@ -157,6 +157,10 @@ std::optional<Stints::Window> Triggers::window_for_push(const Camera& camera) co
   if (stints_.is_unsure_of(spec.id, end) || stints_.is_contested(spec.id, end, name_us)) return std::nullopt;
   // A frame that comes late still needs an instance of that stint, to say so.
   const auto open = std::ranges::find_if(camera.turns, [](const Turn& turn) { return !turn.answer; });
+  // Each host that has had the camera of late would take it.
+  if (open == camera.turns.end() && stints_.has_several_hosts(camera.device) &&
+      stints_.is_before_all(spec.id, end, name_us))
+    return std::nullopt;
   const Micros free_us =
       open != camera.turns.end() ? open->instance.name_us : std::max(camera.last.name_us + 1, now_.plant);
   const auto window = stints_.window_of(spec.id, end, name_us);
