@@ -53,16 +53,33 @@ In one of them two hosts took a part (N2743). Five broke other rules, about cycl
 - **A late part that had taken a spare instance could pass a trial for its sink,** which had got only a cause.
 - **The first instance after an outage counted as missed,** since it carried the fate of the parts that had waited.
 
+## Cycles
+
+A periodic chain had no such count, and lost words untold whenever a host lagged past its stint ([N2800](bugs/n2800-cycles-with-no-word.md)). It now keeps the same rule, with the instances as their own numbers (`ends/untold_cycles`).
+A host counts the words that it leaves out, and hands the count on with the end of its last cycle. If that is where the next host begins, its first word has the count as `skipped`. Otherwise it has `may_have_skipped`. Each word has a place, so the SDK also counts those that lost their lease.
+
+| Option | Against |
+|---|---|
+| The late host tells its words, and the next one waits | Every hand-over after a stall takes another round trip, and a mistake breaks the order. A wrong count cannot. |
+| The next host works the gap out from the last instance that the other has served | That is final only after the other's window, and a pause of the chain would count as a gap. |
+| A wider grace after the window | It only moves the edge. |
+
+The simulation now holds every gap between two words against the later word, with no excuse for a broken host. That rule failed 7 of the first 200 passive seeds:
+
+- **A cut-off host went on past its stint, as the pact allows,** and the next host counted the same cycles as left out. It now counts only those that nobody else can have served.
+- **A sink's program was away as the stint ended.** Its host has no count to hand on then.
+
+A host that wakes from a stall must count before it answers, since its answer lets the next one begin. So it leaves out what is over even while it is unsure of all else.
+`may_have_skipped` can be a false alarm: after a stint of one cycle, the next word may come before the count does.
+
 ## What stands in the way
 
 1. **A dead host takes along what it has told.** No other can know, short of asking the PLC. That is most of what is unknown.
 2. **A false alarm about a camera's host** gives the camera to another for a few instances. That one may take parts and never get a turn, so the sink is told that it is unknown. To know better, the first host would have to hold its next frame back until the other has answered.
 3. **A part that no host takes is in no count.** Its source hears that from `push`. Nor is one that a GigE camera saw while it was stopped, which only a counter in its tags shows.
 4. **A move to a later phase can still cost a part its result** (N2591). It has its word.
-5. **A periodic sink can still miss a word** when a host lags in such a short stint (N2592). That host may not speak after its window, since the next one's words would then come first.
-6. **A spare that is swapped in and out within a minute** leaves an old count on the first machine's shelf. `skipped` then also counts the parts that the spare has told (N2741).
-7. **Both hosts can take a part just before a camera's first stint** (N2743), as in passive seed 7149 with five controllers. Its sink had one word there.
-8. **A put of a triggered chain lost its race for ever** in passive seed 3150 (N2742). That is not traced.
+5. **A spare that is swapped in and out within a minute** leaves an old count on the first machine's shelf. `skipped` then also counts the parts that the spare has told (N2741). A restarted agent cannot tell whether another machine has had its node meanwhile.
+6. **A put of a triggered chain lost its race for ever** in passive seed 3150 (N2742). That is not traced.
 
 ## The rules in 0.7.0
 
