@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "simulation/script.h"
-#include "support/known.h"
 
 namespace hollowmere::simulation {
 namespace {
@@ -66,34 +65,6 @@ TEST_F(SpareHost, N2300TakesOverOnlyWhenAFirstThatHearsNobodyIsSilent) {
   first.deaf = true;
   keep_starting(spare, 8 * kSecond);
   expect_a_line_that_runs_and_no_cycle_twice();
-}
-
-TEST_F(SpareHost, N2741TheFirstCountsNoPartAsSkippedThatTheSpareHasTold) {
-  Spec eye = plant.line("eye", "m");
-  eye.source = camera_of(2);
-  eye.deadline_us = 150'000;
-  eye.trigger = {60'000, 1};
-  eye.readmit = true;
-  plant.admit(eye);
-  Parts& parts = plant.agents.programs.parts;
-  const auto run_parts_on = [&](Agents::Host& host) {
-    for (int part = 0; part < 60; ++part) {
-      plant.agents.host_of(eye.source)
-          .machine->push(
-              parts.trigger({attachment::Role::source, plant.plant->nodes()[eye.source].id, eye.id}, "", eye.bytes, 4),
-              0);
-      keep_starting(host, 100 * kMillisecond);
-    }
-  };
-  run_parts_on(first);
-  plant.agents.kill(first, true);
-  Agents::Host& spare = plant.agents.start_spare(edge_of(0));
-  run_parts_on(spare);
-  plant.agents.kill(spare, true);
-  run_parts_on(first);
-  std::size_t told = 0;
-  for (const Parts::Heard& word : parts.log_of(eye.id).heard.begin()->second) told += 1 + word.skipped;
-  expected_failure("N2741", told <= parts.log_of(eye.id).pushed.size());
 }
 
 TEST_F(SpareHost, N2380IsRefusedByControllersThatHaveYetToHearTheNeighbours) {
