@@ -109,7 +109,7 @@ time that passes, and to the ladder its sender's stall is one more jitter.
 
 | Step | Does | In `src/controllers/planner` |
 |---|---|---|
-| Hosts | Chooses each hosted device's host and stretch before anything else, by the rates and the memory in use on the way, and the host's processor time. A picture's first stage is tried on each of its camera's hosts, since sending it on takes its rate twice. A camera prefers a host that has jobs of its period, which keeps empty hosts for other periods. Each combination of hosts is tried, up to 64 stretches in all, except where one look at a stretch's ports or its host shows that it is full. | `host_choice`, `planner` |
+| Hosts | Chooses each hosted device's host and stretch before anything else, by the rates and the memory in use on the way, and the host's processor time. A picture's first stage is tried on each of its camera's hosts, since sending it on takes its rate twice. A camera prefers a host that has jobs of its period, and takes an empty one last, which keeps those for other periods. Each combination of hosts is tried, up to 64 stretches in all, except where one look at a stretch's ports or its host shows that it is full. | `host_choice`, `planner` |
 | Route | Keeps to [the switches' ways](../docs/internals/ways.md#in-the-planner). Prices a port by its rate, by how full its memory is, by how near its level is to what the allowances permit, and by what the segment adds to a switch's shared memory. | `router`, `way_guide`, `port_room` |
 | Fit | Gives each segment the levels that it meets now, and headroom up to those of a full plant. Time that is free, or half of the slack, buys time for a frame from each like chain that the ports could hold, which matters on slow links. A tenth of it buys the headroom once more. The rest goes into a low rate. A first grant leaves time for its standby to send the picture on. | `segment_fitter`, `port_room` |
 | Trial | Books the grant's segments, lets the levels rise, and undoes that. It stops at the first memory or allowance that is passed, which may lie far from the grant's own ports. The next route avoids the port from which that spread. | `model/levels` |

@@ -32,7 +32,7 @@ So `validate`, `init` and `export --switches` now all name `assign`, since trees
 | Bound | Gain | Built |
 |---|---|---|
 | Both classes together, for a port's memory | `conveyors` 1,015 to 1,056. We had judged it too small, since it spares an eighth. But that is a third of what a port of 16 kB has left for chains. | Yes. It is worked out only for a port that is overfull without it, so other plants pay nothing. |
-| All ports of a switch together | At most the third row: 8 points on `halls` in one tree, 5 on central, and nothing on `conveyors`. On paper, a cable can fill the ports one after the other while they drain only by their spare rate, so we expect 15 to 30% of the memory. | No. It needs the worst order of the ports for each cable. |
+| All ports of a switch together | At most the third row: 8 points on `halls` in one tree, 5 on central, and nothing on `conveyors`. On paper, a cable can fill the ports one after the other while they drain only by their spare rate, so we expect 15 to 30% of the memory. | [Later](port-memory.md), in a simpler form. |
 | A joint burst for the part of a queue that goes on together | A part of the sixth row. It gains little where a cell's traffic parts three ways, as it does there. | No |
 
 ## A picture leaves memory to the loops

@@ -8,6 +8,7 @@ import harness
 import test_page_truth
 import test_real_frames
 from harness import chain, wait_for
+from openapi_check import Description
 from test_page_outcomes import fork
 from test_page_truth import EXAMPLES
 
@@ -35,7 +36,10 @@ class PassiveSwitches(test_page_truth.Page):
         self.assertEqual(browser.errors(), [])
 
     def test_a_switch_names_the_chains_that_hold_its_memory(self):
-        memory = self.cluster.get("/v1/nodes/sw-1")["memory"]
+        node, described = self.cluster.get("/v1/nodes/sw-1"), Description(self.cluster.get("/v1/openapi.json"))
+        operation = described.find("GET", "/v1/nodes/sw-1")
+        self.assertEqual(described.answer_faults(operation, 200, "application/json", node), [])
+        memory = node["memory"]
         fullest = memory["ports"][0]
         self.assertEqual(fullest["link"], self.grant["hops"][0]["queues"][1]["link"])
         self.assertEqual(fullest["largest"], ["inspect"])
