@@ -239,12 +239,21 @@ TEST(TriggeredCamera, N2743NoTwoHostsTakeAPartBeforeACamerasFirstStint) {
   plant.admit(plant.spec);
   plant.run_parts(500 * kMillisecond);
   const NodeIndex former = plant.cameras_host();
-  ASSERT_FALSE(plant.retire("c").refusal);
-  plant.set_mode(former, Mode::cordoned);
-  plant.run(900 * kMillisecond);
-  ASSERT_FALSE(plant.put(plant.spec).refusal);
-  plant.run_parts(kSecond);
+  plant.set_mode(former, Mode::draining);
+  plant.run(400 * kMillisecond);
   ASSERT_NE(plant.cameras_host(), former);
+  for (const NodeIndex camera : {camera_of(2), camera_of(0)}) {
+    plant.spec.source = camera;
+    const ChangeId change = plant.put(plant.spec).changes.at(0);
+    if (camera == camera_of(0)) break;
+    plant.world.run_until(kSecond, [&] { return plant.state_of(change) == ChangeState::trial; });
+    ASSERT_FALSE(plant.commit(change).refusal);
+    plant.run(700 * kMillisecond);
+  }
+  for (int part = 0; part < 20; ++part) {
+    plant.trigger();
+    plant.run(plant.spec.trigger.min_gap_us);
+  }
   for (const Parts::Pushed& part : plant.log().pushed) EXPECT_LE(part.takers.size(), 1);
 }
 
