@@ -244,7 +244,9 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
         return [attach(role, node, len(names) if own_threads else 1, names) for node, names in by_node.items()]
 
     lanes = plant["nodes"][0]["lanes"]
-    stage = attach("stage", "server", 1 if args.small else lanes, ["check:0"] * lanes)
+    apart = lanes if args.sdk == "python" and not args.small else 1  # Python has one thread in each process
+    stages = [attach("stage", "server", 1 if args.small else lanes, ["check:0"] * (lanes // apart))
+              for _ in range(apart)]
     urgent = [chain for chain in chains if chain.get("priority") == URGENT]
     sources, urgent_sinks = ends_of("source", chains), ends_of("sink", urgent)
     sinks = urgent_sinks + ends_of("sink", [chain for chain in chains if chain not in urgent])
@@ -267,7 +269,7 @@ def trial(args: argparse.Namespace, folder: Path, ends: contextlib.ExitStack) ->
     applied_us = int(time.monotonic() * 1e6)
     time.sleep(args.warm_up)
     groups = {"server's agent": [agents["server"]], "other agents": [agents[name] for name in machines[1:]],
-              "programs": [stage, *sources, *sinks]}
+              "programs": [*stages, *sources, *sinks]}
 
     def sample() -> dict[str, Usage]:
         return {name: usage(members) for name, members in groups.items()}
