@@ -69,6 +69,8 @@ Only a unit test shows that: no agent of the simulation comes back slower, and n
 - **Bytes** are as they were. Three cores were given 17 to 25 Gbit/s on the second machine, and took 2.0 for 25. Two cores had 85; 85; 86% of 25 with the limit lifted, since their one wire thread is full. So admitting that on two would be unsafe.
   The benchmark's Python programs had 7 to 18% on time at 13 to 25 Gbit/s, and took 4 to 5 cores for it. We did not separate the SDK's part from their own checks of each byte. Sending is still on the one thread.
 
+[Programs beside a busy agent](programs-beside-the-agent.md) has what followed.
+
 ## The rules in 0.7.0
 
 **Order.** A carrier that has had tasks due for 1 ms takes them by priority, and those of shed chains last (`dispatch/agenda.h`). The sinks of a priority that it does not get to are told late, and hear `lost`.
