@@ -19,7 +19,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::uint64_t kind_of_machine() {
+// Programs in Python take several times as long for a turn as the agent does, and no spec names a language. With fewer
+// cores than this they lack time before the agent's thread is full, so a turn counts as longer.
+constexpr double kCoresForAllTurns = 5;
+constexpr double kTurnWithItsProgram = 4;  // on one core
+double with_its_program(double turn_ns, const Machine& machine) {
+  return turn_ns * std::clamp(1e3 * kCoresForAllTurns / machine.millicores, 1.0, kTurnWithItsProgram);
+}
+
+std::uint64_t kind_of_machine(std::int32_t millicores) {
   std::ifstream processors("/proc/cpuinfo");
   std::string model;
   while (std::getline(processors, model) && !model.starts_with("model name") && !model.starts_with("CPU part")) {
@@ -27,7 +35,8 @@ std::uint64_t kind_of_machine() {
   utsname kernel{};
   uname(&kernel);
   std::error_code unknown;
-  return key_of_name(fmt::format("{} {} {}", model, kernel.release, fs::file_size("/proc/self/exe", unknown)));
+  return key_of_name(
+      fmt::format("{} {} {} {}", model, millicores, kernel.release, fs::file_size("/proc/self/exe", unknown)));
 }
 
 // Bridges, tunnels and the ends of a veth have no device.
@@ -74,7 +83,7 @@ void try_to_time(std::string_view what, auto time) try { time(); } catch (const 
 Machine time_this_machine(const fs::path& folder, bool has_neighbours_outside) {
   Machine machine = default_machine();
   machine.millicores = static_cast<std::int32_t>(std::clamp<double>(1e3 * usable_core_time(), 1, kMostMillicores));
-  machine.kind = kind_of_machine();
+  machine.kind = kind_of_machine(machine.millicores);
   // Loopback has no driver, so that cost stays as it is assumed.
   if (!has_neighbours_outside || !has_network_card()) machine.packet_ns = 0;
   try_to_time("bytes", [&] {
@@ -87,7 +96,7 @@ Machine time_this_machine(const fs::path& folder, bool has_neighbours_outside) {
   });
   try_to_time("frames", [&] {
     const FrameCosts costs = time_frames(ScratchFolder(folder).path());
-    machine.turn_ns = as_cost(costs.turn_ns);
+    machine.turn_ns = as_cost(with_its_program(costs.turn_ns, machine));
     // Messages for one neighbour may share their datagrams, but each may have another.
     machine.message_ns = as_cost(std::max(costs.message_ns, (machine.parcel_out_ns + machine.parcel_in_ns) / 2.0));
   });
