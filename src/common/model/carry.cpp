@@ -59,7 +59,10 @@ AgentWork work_of_parcels(const PacketFormat& packets, std::int64_t bytes, std::
   return work;
 }
 
-std::int64_t pacers_wake_ups() { return 2 * kSecond / send_window_us(Node()); }
+std::int64_t pacers_wake_ups() {
+  static const std::int64_t kWakeUps = 2 * kSecond / send_window_us(Node());
+  return kWakeUps;
+}
 
 // Of all the work with one neighbour. Paced parcels that are due together share one call of the kernel, which is most
 // of what a parcel costs. So beyond one for each wake-up of the default send window, four count as one, or two if they
