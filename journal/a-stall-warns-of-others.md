@@ -47,6 +47,9 @@ Seeds 1 to 12 then displace 32, 44, 0, 0, 138, 0, 0, 0, 0, 0, 0 and 0 of 225 cha
 **The first stalls after a calm time.** In seed 1, three hosts stop within 10 ms of each other, and the first is back after 42 ms. Until then, that is just what the failure of several nodes looks like, and the aim is to act on that after 44 ms.
 No stall has ended by then in seeds 2 and 5 either. Witnesses could report shorter silences, and those that began at different times could warn. That would not help seed 1, and was not built. So N2305 stays open.
 
+**No judge can meet both aims.** `bench/first_stalls.py` draws the first stalls of 10,000 such runs. In 56%, some silence is 44 ms old before any stall has ended. Heeding silences that began at different times would leave 28%.
+In 14% that silence is the only one, which is exactly what one death on a quiet host looks like. Whether a false alarm then displaces over 5% depends only on the host that it hits. The script can pass for every seed only if real failures wait for 90 ms, twice as long as now.
+
 **The cost.** While the warning holds, a real failure is suspect after 100 ms instead of 44 or 58. A large plant whose calm hosts surprise every few seconds always waits so long. Each silence that lasts 100 ms also costs one more heartbeat to all controllers.
 
 ## The rules in 0.7.0

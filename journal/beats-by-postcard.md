@@ -41,7 +41,7 @@ A third run with streams [never got all agents in](restart.md#15000-agents-again
 
 An agent goes back to its stream when a reply is late, and streams cost more. So lateness could keep itself up, and we meant postcards to be read first.
 They were not: the timer that looks at them stood in the kernel's list behind thousands of ready sockets. In one of the first three full runs, a follower with three threads stayed at 2.96 cores and 579,000 TCP packets a second, 10 s after it had taken over all agents.
-The letterbox is now also looked at between the loop's turns ([N2681](bugs/n2681-postcards-behind-streams.md)).
+The letterbox is now also looked at between the loop's turns ([N2681](bugs/n2681-postcards-behind-streams.md)). The same loop came back [on a slow network](a-slow-network.md).
 
 ## What stands in the way
 
@@ -62,7 +62,7 @@ A **postcard** is a short frame of a connection that goes as a UDP datagram to t
 
 - **Keys.** Both ends derive the key from the TLS session and the cluster's secret. The cipher is ChaCha20-Poly1305. Each number is taken once, and a revoked certificate's postcards are not taken at all.
 - **Order.** Each postcard says how many frames its sender has put on the stream, and counts only if just so many have been read. So an answer still tells an agent that it has all earlier news.
-- **Loss.** A question goes on the stream if it has had no reply for 30 ms, did not count, or would be overtaken. So a beat may come twice in a row, and the simulation does that to one in a hundred.
-- **Trust.** Beats go by postcard after eight replies in a row, of which the last came within 30 ms. Until then they go on the stream, each beside an empty postcard. Behind a firewall, one is tried every 5 s.
+- **Loss.** A question is repeated once if [its reply is overdue](a-slow-network.md#the-rules-in-070). It goes on the stream if that fails too, if it did not count, or if it would be overtaken. So a beat may come twice in a row, and the simulation does that to one in a hundred.
+- **Trust.** Beats go by postcard from the first reply on. While none comes they go on the stream, and empty postcards try the way ever more seldom, at last every 5 s.
 - **Threads.** Each of a controller's `agents` threads has a socket on that port, its *letterbox*. The controller's greeting gives the number, and the kernel steers by it. Release 0.6.0 greets with 0 and gets no postcards.
 - **Crowds.** Above 10,000 a second, a letterbox is read every 0.5 ms.

@@ -82,7 +82,8 @@ The longest wait at any of three controllers, in ms, on an idle machine, with th
 ## What is left
 
 - **A change that does not only add still sends every agent a whole table,** and the judge learns its ways anew. Who must be told depends on the ways' views, which hold delays and addresses of whole paths.
-- The decider and the ledger still look once at every chain, for its links and its wording. That is probably most of the 70 ms; we did not trace it.
+- The decider and the ledger still look once at every chain, for its links and its wording. In a profile the decider spent 27 ms on `Rebooking::concerns`, in two passes, and 16 ms on its index of chains by link. A later run on two cores for each controller gave 60 to 110 ms in all.
+- An added device showed no function above 3 ms on the two threads that decide. Ten such changes held decisions for 22; 25; 10; 9; 10; 14; 56; 33; 72; 11 ms, with a disk that others kept busy and the last four under the profiler. With no change it was 9 to 16 ms. We take the outliers for syncs and waits for a core, but did not show that.
 - **Each planner builds its own `Topology`,** and works out all its prices again if edge nodes differ.
 - The command itself takes seconds. It reads the whole file, and proves every grant on a background thread.
 - An agent that was not concerned keeps its old bookmark, so its next subscription brings a whole table.
