@@ -32,7 +32,7 @@ With `--ordinary`, and a probe that wakes 50 times, programs in C failed too.
 | The same in Python | 82; 86 | 84; 96 |
 
 In the last row a real-time stage that stays awake starves the sources on the two cores that are left. We first moved only threads that would keep two cores. On a server with two, about 100 loops in Python then had 67%, and 99.88% once they moved too.
-The rule's last condition came after the runs in the figures. With large frames, it keeps programs from being sent to the wire threads' cores.
+The rule's last condition came after the runs in the figures. With large frames, it keeps programs from being sent to the wire threads' cores. Two pairs of runs at 20 Gbit/s were too noisy to show a gain.
 
 ## What the other changes gain
 
@@ -40,9 +40,15 @@ The rule's last condition came after the runs in the figures. With large frames,
 |---|---|
 | Python takes a record's fields out only when they are read, and reads the clock less often | A source's turn took 4.6 µs with warm caches and takes 3.0, a stage's 5.6 and 3.7, a sink's 5.9 and 4.4. Among 200 loops each takes 20 to 30. By itself it kept no more loops on time. |
 | A group with over 5,000 turns a second, and no stage, naps for 0.4 ms instead of asking for a bell | A bell to a sleeping virtual core costs the agent 15 to 19 µs. A frame took 41; 39; 41 µs without, and 34; 32; 34 with it. |
-| A program's part of a turn is booked in the sum of all cores, as six times the agent's | Python took 3.5 times on the idle machine, and 5.2 on the busy one. Four times had 99.4 to 100% on three and four cores, for 8 s. |
+| With fewer than five cores, a turn counts as longer | That leaves a program about six times the agent's own timing of a turn. Python took 3.5 times on the idle machine, and 5.2 on the busy one. Four times had 99.4 to 100% on three and four cores, for 8 s. |
 
-No spec names a language, and a chain can be admitted before its programs attach. So programs in C are booked as Python too, which costs them a sixth of their loops on four cores, and nothing from five on.
+No spec names a language, and a chain can be admitted before its programs attach. So programs in C are booked as Python too, which costs them a fifth of their loops on four cores, and nothing from five on.
+
+We first added six times a turn to the sum of all cores in `model/carry.cpp`. That is the better place, since it takes no room from sending. The figures were measured with it, and it admits the same loops within 5%.
+But it changes which chains each seed of the simulation admits, and three seeds then broke rules elsewhere. One was [N2920](bugs/n2920-second-grant-without-stages.md). These two are not traced, and show only with that change:
+
+- **N2921,** `--seed 13 --controllers 5 --mix --passive --states --with attached`. A sound hosted camera is called failed 0.3 s after two agents have come back, and its chain is revoked.
+- **N2922,** `--seed 290 --controllers 3 --mix`, on 80781460. An edit of a chain whose stage keeps overrunning loses one cycle more than its `gap_us`.
 
 ## The timing
 
@@ -69,5 +75,8 @@ A frame passes about eight tasks, and tables by name in four parts. That is no p
 
 **25 Gbit/s on two cores.** With the limit lifted, the one wire thread is 94% busy and 94% of the frames are on time. The agent then takes 0.35 ns a byte, which is under twice the roofline of 0.17 to 0.22.
 But half of two cores leaves 0.27, and with time to sleep it takes 0.58. A second wire thread would leave the stage no core, we infer. [A cipher with VAES](wire-threads.md#the-cipher-and-the-copies) would save 0.06.
+
+**Pictures on few cores** miss 99.9% on the idle machine, over a bridge and on two cores. The busiest wire thread took 0.8 of a core there, where 0.55 is booked. We take the rest for its wake-ups, which are not booked (N2923).
+In Python one process served all lanes, and took 0.9 of a core for hosted cameras. With a process for each lane, those had 99.999%. The paced run was repeated only where its senders lacked cores, and had 82%.
 
 **One core** runs the agent and all programs in turn, and a frame takes it 80 to 110 µs. There 42 loops in Python had 64% on time, and 15 of all rates 99.1%. It is now given about 30, which we have not run at the ordinary priority.
