@@ -40,6 +40,12 @@ bool is_tried(const protocol::HoldingView& holding) {
          (holding.phase == Phase::draining && holding.until_us != 0);
 }
 
+// A frame that hangs an untested stage may be deadly, so it gets no fallback before its call is over.
+bool has_a_fallback(const Flow& flow, Check stage) {
+  return !flow.is_fallback && flow.holding.spec->protection != Protection::none &&
+         (flow.holding.checklist.unanswered() & bit_of(stage)) == 0;
+}
+
 // The id of the node that sends or makes the message. Those that the grant is without come after its places.
 std::string maker_of(const Flow& flow, hollowmere::Message message) {
   const auto place = std::ranges::find(flow.places, message, &Flow::Place::message);
@@ -410,6 +416,10 @@ void Calls::call(const Flow& flow, const attachment::Program& program, const Mes
                         .taken = exposure_of(message.label, now)};
   if (!add_part_and_params(turn, spec, message)) return on_done({.tag = tags_, .cause = Cause::late}, now);
   if (stage == 0) return host_.call(program, std::move(turn));
+  if (has_a_fallback(flow, calls_.at(tags_).subject.check) && window.of_use_us > window.finish_us) {
+    in_grace_from_.emplace(window.finish_us, tags_);
+    next_start_us_ = std::min(next_start_us_, window.finish_us);
+  }
   calls_.at(tags_).states.begin(flow, place, turn);
   lanes_[key.node].set_count(flow.places[place].node->spec.lanes);
   Seating seating{program, window.start_us, window.due_us};
@@ -447,8 +457,27 @@ void Calls::queue(const Seating& seating, std::span<attachment::Turn> turns, con
   start_waiting(now);
 }
 
+// A fallback's gap counts from the booked end of its twin's job, so it does not wait for the grace. Returns when to
+// look again.
+Micros Calls::report_overdue(const Moment& now) {
+  for (; !in_grace_from_.empty(); in_grace_from_.erase(in_grace_from_.begin())) {
+    const auto found = calls_.find(in_grace_from_.begin()->second);
+    if (found == calls_.end() || found->second.fate) continue;
+    Call& call = found->second;
+    if (now.plant < call.finish_us) return call.finish_us;
+    if (!is_host_to_blame(call, now)) report_turn(call, TurnEnd::bad);
+  }
+  return kNever;
+}
+
+void Calls::report_turn(Call& call, TurnEnd::Kind kind) {
+  if (std::exchange(call.is_reported, true) && kind != TurnEnd::good) return;
+  report_.turns.push_back(
+      {call.program, call.key.chain, call.taken_us, call.between_frames_us(), kind, call.key.stage, call.is_on_trial});
+}
+
 void Calls::start_waiting(const Moment& now) {
-  next_start_us_ = kNever;
+  next_start_us_ = report_overdue(now);
   if (waiting_.empty()) return;
   std::erase_if(waiting_, [&](Waiting& batch) {
     Lanes& lanes = lanes_[calls_.at(batch.turns.front().tag).key.node];
@@ -606,9 +635,7 @@ void Calls::on_done(attachment::Done done, const Moment& now) {
     const bool is_good =
         call.fate == Fate::on_time && micros(done.run_time.value_or(Duration())) <= call.longest_run_us;
     const bool is_absent = call.fate == Fate::absent && (!done.has_died || call.is_bystander());
-    const TurnEnd::Kind kind = is_good ? TurnEnd::good : is_absent ? TurnEnd::absent : TurnEnd::bad;
-    report_.turns.push_back({call.program, call.key.chain, call.taken_us, call.between_frames_us(), kind,
-                             call.key.stage, call.is_on_trial});
+    report_turn(call, is_good ? TurnEnd::good : is_absent ? TurnEnd::absent : TurnEnd::bad);
   }
   note_use_of_process(call, done, now);
   if (done.has_died) note_casualty(call, Casualty::dead, done.was_killed, now);
@@ -745,6 +772,7 @@ void Calls::clear() {
   slow_jobs_.clear();
   swept_us_ = -kNever;
   expiries_.clear();
+  in_grace_from_.clear();
   seated_.clear();
   lanes_.clear();
   waiting_.clear();

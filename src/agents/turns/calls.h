@@ -67,7 +67,7 @@ class Calls {
   // A frame with a seat waits for this, so call it when all that is due has been done.
   void start_batches(const Moment& now);
   // A job waits for a lane that a late one still has, but for at most half of the time that it can spare. Call this
-  // after a turn has ended, and at the plant time `next_start`.
+  // after a turn has ended, and at the plant time `next_start`. It also reports the calls that are overdue.
   void start_waiting(const Moment& now);
   [[nodiscard]] Micros next_start() const { return next_start_us_; }
 
@@ -196,6 +196,7 @@ class Calls {
     absl::InlinedVector<Label, 1> waiting;  // one for each grant that shares the turn
     std::optional<Fate> fate;
     std::optional<Lapse> earlier_lapse;  // of its input
+    bool is_reported = false;            // by a TurnEnd
     std::optional<Fate> lapse;           // its answer has come after `finish_us`, and would have counted as that
     Micros answered_us = 0;
     bool is_nothing = false;
@@ -227,6 +228,8 @@ class Calls {
   bool excuse_kill(const Call& call, const Moment& now);
   void note_casualty(const Call& call, Casualty::Kind kind, bool was_killed, const Moment& now);
   void note_use_of_process(const Call& call, const attachment::Done& done, const Moment& now);
+  Micros report_overdue(const Moment& now);
+  void report_turn(Call& call, TurnEnd::Kind kind);
   void note_run_time(const Call& call, Duration run_time);
 
   Host& host_;
@@ -237,6 +240,7 @@ class Calls {
   absl::node_hash_map<std::uint64_t, Call> calls_;  // by tag; one that overran stays a while, for its run time
   absl::flat_hash_map<Key::Place, absl::InlinedVector<std::uint64_t, 2>> by_place_;
   absl::btree_multimap<Micros, std::uint64_t> expiries_;
+  absl::btree_multimap<Micros, std::uint64_t> in_grace_from_;                 // the calls that a fallback stands in for
   absl::flat_hash_map<std::pair<ChainKey, NodeIndex>, Instance> last_turns_;  // of each source
   absl::flat_hash_map<Job, Slowness> slow_jobs_;
   Micros swept_us_ = -kNever;
