@@ -250,7 +250,7 @@ void write_status(std::string& out, const Chain& chain, const Plant& plant, Chan
   }
   if (chain.is_failing) {
     put(out, R"(,"reason":)", kFailingReason);
-    put(out, R"(,"message":)", kFailingMessage);
+    put(out, R"(,"message":)", fmt::format("its frames are late or lost, or {}", kFailingMessage));
   }
   if (chain.failed_change) {
     const Refusal& why = *(*chain.failed_change)->why;

@@ -305,7 +305,9 @@ void add_chain(Object& out, const Surroundings& around, const Chain& chain) {
     for (const ChainLabel& label : spec.labels) labels.add(label.key, label.value);
   }
   if (chain.applied.wall_us != 0) format::write_stamp(out.key("applied"), chain.applied);
-  if (chain.is_failing) out.add("reason", kFailingReason).add("message", kFailingMessage);
+  if (chain.is_failing)
+    out.add("reason", kFailingReason)
+        .add("message", fmt::format("its frames are late or lost, or {}", kFailingMessage));
   if (chain.trouble) out.add("reason", name_of((*chain.trouble)->reason)).add("message", (*chain.trouble)->message);
   std::vector<Holding> grants = chain.grants;
   const auto fallbacks =
