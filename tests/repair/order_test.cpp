@@ -377,6 +377,14 @@ TEST_F(Starved, NoChainIsRevokedWhileThereIsTimeForItsSearch) {
   expect_both_to_get_their_room();
 }
 
+TEST_F(Starved, N3041ALeaderThatHasStoodStillSearchesBeforeItRevokes) {
+  fail_and_starve(false, 9);
+  starved->pass(850 * kMillisecond);
+  starved->mend();
+  EXPECT_EQ(state("high"), State::displaced);
+  expect_both_to_get_their_room();
+}
+
 TEST_F(Starved, ThoseThatComeBackByThemselvesAreToldInTime) {
   fail_and_starve(true);
   for (const char* id : {"high", "low"}) {

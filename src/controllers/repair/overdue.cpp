@@ -23,12 +23,12 @@ static_assert(timers::kVerdict + timers::kFailover + timers::kDownAfter < timers
 
 }  // namespace
 
-// A late verdict or a new leader still leaves time for one try.
+// A late verdict, a new leader or one that has stood still leaves time for one try.
 HostTime Queue::end_of(const Entry& entry) const {
   if (!entry.out_since) return host_time(kNever);
   const HostTime end = entry.has_had_its_turn ? *entry.out_since + kGiveUpAfter
                                               : std::max(*entry.out_since + kGiveUpUnsearchedAfter,
-                                                         entry.final_since + timers::kDownAfter);
+                                                         std::max(entry.final_since, woke_at_) + timers::kDownAfter);
   return std::max({end, entry.spared_until, entry.waits_until.value_or(kLongAgo) + kLastTry,
                    leading_since_.value_or(kLongAgo) + timers::kDownAfter});
 }
@@ -45,6 +45,7 @@ void Queue::on_refused(std::span<const std::string> ids) {
 
 HostTime Queue::keep_time(const ledger::Ledger& ledger, HostTime now, bool leading) {
   const ledger::Tables& tables = ledger.tables();
+  if (std::exchange(time_kept_at_, now) + timers::kMaxLag < now) woke_at_ = now;
   // The ledger's time lags while its entries queue up.
   if (const Duration ahead = now - host_time(tables.time_us);
       ahead <= host_ahead_ || now > host_ahead_at_ + timers::kPromise)

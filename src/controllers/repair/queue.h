@@ -185,6 +185,8 @@ class Queue {
   std::optional<Started> round_;
   std::vector<std::string> newly_final_;  // those that are out on their last chance, and have no `out_since`
   std::optional<HostTime> leading_since_;
+  HostTime time_kept_at_ = kLongAgo;
+  HostTime woke_at_ = kLongAgo;               // from its last stall
   HostTime gives_up_at_ = host_time(kNever);  // no later than the end of any entry
   Duration host_ahead_{};                     // of the ledger's time, at the least of late
   HostTime host_ahead_at_ = kLongAgo;
