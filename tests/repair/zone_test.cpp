@@ -1,4 +1,5 @@
 #include "fixture.h"
+#include "ledger/failures/vicinity.h"
 
 namespace hollowmere::repair {
 namespace {
@@ -8,6 +9,37 @@ PlantPtr with_two_rooms() {
   layout.nodes[kEdgeA].zone = layout.nodes[kEdgeB].zone = "east";
   layout.nodes[kEdgeC].zone = "west";
   return std::make_shared<const Plant>(std::move(layout));
+}
+
+// Three halls in a row, each with a server. The middle one has two switches, and two trunks between those.
+PlantPtr halls_in_a_row() {
+  Layout layout = small_layout();
+  const NodeIndex near = layout.nodes.size();
+  const NodeIndex far = near + 1;
+  const NodeIndex last = near + 2;
+  for (const char* id : {"sw-near", "sw-far", "sw-last"}) layout.nodes.push_back({id, NodeKind::network_switch});
+  for (const NodeIndex node : {kSwitch, near, far, last}) {
+    layout.nodes[node].passive = true;
+    layout.nodes[node].buffer_bytes = 1 << 22;
+  }
+  for (const NodeIndex node : {kSwitch, kCamera, kEdgeA}) layout.nodes[node].zone = "first";
+  for (const NodeIndex node : {near, far, kEdgeB}) layout.nodes[node].zone = "middle";
+  for (const NodeIndex node : {last, kPlc, kEdgeC}) layout.nodes[node].zone = "last";
+  layout.links[link_to(kEdgeB)].b = near;
+  layout.links[link_to(kEdgeC)].b = layout.links[link_to(kPlc)].b = last;
+  layout.nodes[kEdgeA].lanes = 16;
+  layout.nodes[kCamera].hosts = {kEdgeA};
+  layout.nodes[kPlc].hosts = {kEdgeC};
+  for (const auto& [id, a, b] :
+       {std::tuple("in", kSwitch, near), {"out", far, last}, {"trunk-1", near, far}, {"trunk-2", near, far}})
+    layout.links.push_back({id, a, b, 1'000, 1, 125'000});
+  return std::make_shared<const Plant>(std::move(layout));
+}
+
+TEST(Vicinities, N3040TakeInAHallThatLiesBetweenTwoOthers) {
+  const Ledger ledger(genesis(halls_in_a_row(), 1, true));
+  const Vicinity vicinity(ledger.tables(), ledger.occupancy(), {{"c", share(chain_spec("c"))}});
+  EXPECT_TRUE(vicinity.contains(link_resource(ledger.plant().links().size() - 1, false)));
 }
 
 class TwoRooms : public RepairTest {
