@@ -214,7 +214,7 @@ class Levels(harness.TestCase):
     def test_n2805_a_fallback_shares_its_cameras_pacer_with_its_own_grant_and_not_with_the_next(self):
         plant, (status, *_) = along_a_line(1)
 
-        def clashes(fallback_phase, fallback_slots):
+        def clashes(fallback_phase, protected, fallback_slots):
             def other(slots, **fields):
                 grant = copy.deepcopy(status["grants"][0]) | fields
                 grant["hops"][0]["runs"][0][1] += slots
@@ -223,11 +223,12 @@ class Levels(harness.TestCase):
             moving = status | {
                 "grants": [other(0, id=3), other(5, id=1, phase="draining")],
                 "fallbacks": [other(fallback_slots, id=2, phase=fallback_phase, covers={"nodes": [], "links": []},
-                                    grant=1 if fallback_phase == "draining" else 3)]}
+                                    grant=protected)]}
             return any("pacer" in fault for fault in faults_of(plant, {"chains": [moving]}))
 
-        self.assertEqual([clashes(phase, slots) for phase in ("draining", "active") for slots in (0, 5)],
-                         [True, False, False, True])
+        self.assertEqual([clashes("draining", 1, slots) for slots in (0, 5)], [True, False])
+        for phase in "active", "draining":  # one that is replaced drains while its grant stays
+            self.assertEqual([clashes(phase, 3, slots) for slots in (0, 5)], [False, True])
 
     def test_a_class_that_nothing_marks_is_a_fault(self):
         plant, chains = funnel("small")

@@ -39,9 +39,8 @@ def _pacer_faults(plant, cabling, status):
     for instances in [[], *by_id.values()]:
         busy, dead = defaultdict(set), instances[0]["covers"]["nodes"] if instances else []
         flowing = present(status)
-        if instances and instances[0].get("phase") == "draining":
-            flowing = [grant for grant in status["grants"]
-                       if grant.get("phase") == "draining" and instances[0].get("grant") in (None, grant["id"])]
+        if instances and instances[0].get("phase") == "draining" and "grant" in instances[0]:
+            flowing = [grant for grant in status["grants"] if grant["id"] == instances[0]["grant"]]
         for grant in flowing + instances:
             spec = spec_of(status, grant)
             period = spec.get("period_us", plant["cycle_us"]) // plant["slot_us"]

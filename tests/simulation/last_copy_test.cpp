@@ -231,6 +231,7 @@ TEST(SickCopy, DoesNotKeepANewSpecFromItsFallback) {
   plant.run(kSecond);
   ASSERT_GT(plant.agents.programs.log_of("c").heard.size(), 2);
   EXPECT_LE(misses_of(plant), 1);  // its stated gap, since the first frame waits for the process as any late one does
+  expected_failure("N3042", misses_of(plant) == 0);
 }
 
 // N1831. The process was paused before the new spec's first frame came.
