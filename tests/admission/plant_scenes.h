@@ -48,7 +48,7 @@ inline Layout two_lines() {
 
 // The switch then has memory for the first line alone.
 inline Layout with_foreign_traffic(Layout layout) {
-  layout.links[2].other_bytes = 25'000;
+  layout.links[2].other_bytes = 26'000;
   return layout;
 }
 

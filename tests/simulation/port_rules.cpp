@@ -226,7 +226,7 @@ double raise_levels(const Plant& plant, ResourceIndex link, const Port& port, Le
 }
 
 // What waits in a switch came in the last so many microseconds, or waited then and has not been sent. `ahead` has the
-// most that can wait in each of its ports.
+// most that can wait in each of its ports. A foreign burst may have come just now.
 double backlog_of_switch(const Plant& plant, const std::map<ResourceIndex, double>& ahead, const Ports& ports,
                          Outputs& outputs) {
   std::map<Input, Feed> cables;
@@ -235,11 +235,14 @@ double backlog_of_switch(const Plant& plant, const std::map<ResourceIndex, doubl
     least += bytes;
     add_feeds(plant, ports.at(link), outputs, cables);
   }
+  const auto foreign = [&](ResourceIndex link) {
+    return static_cast<double>(std::max<std::int64_t>(other_bytes(plant, link) - full_frame(plant), 0));
+  };
   for (const auto& [emptied, all_bytes] : ahead) {
-    const double us = all_bytes / reservable_of(plant, emptied);
+    const double us = (all_bytes - foreign(emptied)) / reservable_of(plant, emptied);
     double waits = 0;
     for (const auto& [input, feed] : cables) waits += std::min(feed.even.at(us), feed.cable.at(us));
-    for (const auto& [link, bytes] : ahead) waits += std::max(bytes - reservable_of(plant, link) * us, 0.0);
+    for (const auto& [link, bytes] : ahead) waits += std::max(bytes - reservable_of(plant, link) * us, foreign(link));
     least = std::min(least, waits);
   }
   return least;

@@ -353,7 +353,7 @@ void Queues::refresh(ResourceIndex index) {
 
 // A switch's ports cannot all be at their worst at once, since the same cables fill them. Whatever the time t, the
 // switch holds at most what its cables have brought in the last t, and what is left of each port's worst after sending
-// for t.
+// for t. A foreign burst can share a port's queue and come at any time, so its room is always left.
 std::int64_t Queues::memory_of_all_ports(NodeIndex node, std::int64_t apart_bytes) const {
   struct Cable {
     const Input* line = nullptr;
@@ -365,8 +365,8 @@ std::int64_t Queues::memory_of_all_ports(NodeIndex node, std::int64_t apart_byte
   for (const Plant::Port& out : plant_->ports(node)) {
     const auto port = ports_.find(out.out);
     if (port == ports_.end()) continue;
-    drains.emplace_back(fills_around(out.out)[side_of(out.out)].memory_bytes - full_frame(*plant_),
-                        plant_->capacity(out.out));
+    const std::int64_t kept_bytes = std::max(full_frame(*plant_), other_bytes(*plant_, out.out));
+    drains.emplace_back(fills_around(out.out)[side_of(out.out)].memory_bytes - kept_bytes, plant_->capacity(out.out));
     for (const QueueClass one : kQueueClasses) {
       const Queue& queue = port->second[one];
       for (std::size_t place = 0; place < queue.links.size(); ++place) {

@@ -232,8 +232,10 @@ class Ports:
         """What a switch holds has come over its cables in the last so many slots, or is left of what waited then.
 
         That is least at a time at which one of the ports has just sent all that can wait in it.
+        A port can always hold a frame that is leaving, or a foreign burst that has just come.
         """
         cables = defaultdict(list)
+        kept = {port: max(self._cabling.links[port[0]].get("other_bytes", 0), self._frame) for port in ports}
         for port in ports:
             for before, inputs in self._inputs[port].items():
                 cables[before] += inputs
@@ -241,8 +243,8 @@ class Ports:
                  for own in cables.values()]
         return min(sum(self._held[port] for port in ports), *(
             sum(min(burst + rate * time, head + line * time) for burst, rate, head, line in lines)
-            + sum(max(self._held[port] - self._limits[port] * time, self._frame) for port in ports) - ROUNDING
-            for time in [(self._held[port] - self._frame) / self._limits[port] for port in ports]))
+            + sum(max(self._held[port] - self._limits[port] * time, kept[port]) for port in ports) - ROUNDING
+            for time in [(self._held[port] - kept[port]) / self._limits[port] for port in ports]))
 
     def _ports_by_node(self):
         ports = defaultdict(list)
