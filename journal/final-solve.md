@@ -109,7 +109,7 @@ It competes if it would use any of these, and the chain could reach that part wi
 
 While any chain has no place, the same goes for the chains with flagged repairs, since they may yet lose them. A repair that does not start holds requests up only for its two seconds.
 
-Other requests go ahead. None waits for a chain that has lost its source or its sink, unless those may yet come back while its edge node is silent. Nor does any wait while no controller reaches either end of the silent link, or any neighbour of the silent node.
+For hosted devices, only parts in [their hosts' zones](brief-searches.md#what-changes-waited-behind) count, while those have plenty of idle lanes. Other requests go ahead. None waits for a chain that has lost its source or its sink, unless those may yet come back while its edge node is silent. Nor does any wait while no controller reaches either end of the silent link, or any neighbour of the silent node.
 On a full plant, requests in other halls do wait for a chain that could run there, since promise 6 gives it any room that opens. Drains, standbys and protection wait in the same way.
 
 **While a silence is reported that the ledger does not have yet,** a controller proposes nothing that takes room, except repairs of chains that are out. Nor does it let a move start

@@ -42,6 +42,8 @@ By itself this takes the campus from 24 s to 4.8 s. It wins two or three of 370 
 On the campus 4% of the drafts no longer fit at the merge, and all of those find another place. If one does not, the zones compete: all is released, and the one search runs as before. So a chain is left over only if it would be without the other zones.
 For that, a thread releases each zone's drafts before it takes the next. The threads have the niceness of the background planner that starts them, and are fewer where their copies would pass 512 MiB.
 
+That cost one campus 12.5 s, so [a few such losses now stand](brief-searches.md#loads).
+
 The request's own thread now works for 0.6 s, and all together for 5. Its draft stays booked there, since the ledger is about to book the same.
 
 **A plant that names no zones gains nothing from the threads, and neither does one whose zones compete.** A quarter of the passive campus without hosts, with a sixth of its chains refused, took 43 s on a busy host, and 36 s before.

@@ -3,6 +3,8 @@
 **The problem.** [The mode for crowds](crowds.md) kept the two seconds by revoking chains that had room (N2540). A starved leader revoked 6,465 of 8,981, and a campus that is 95% full lost up to 90% more than one pass by priority.
 It searched with a quarter of the effort, so none of its "no"s was worth anything. Each refused chain was searched again at every verdict, and the fixed end could not tell a chain without a place from one without a search.
 
+**The last of these rules broke promise 6, and is gone.** [Brief searches](brief-searches.md) has the net as it is now, and newer figures.
+
 ## The rules
 
 | Rule | Because |
