@@ -35,7 +35,7 @@ A thread that is busy anyway pays for fewer wake-ups, on streams too. So the gai
 | All of it | 1.5 | 3.8; 3.5 | 1.7; 1.8; 1.8 |
 | The leader's `agents` threads | | 0.97; 0.89 | 0.55; 0.54; 0.56 |
 
-A third run with streams [never got all agents in](restart.md#15000-agents-again). **Both aims are still missed.**
+A third run with streams [never got all agents in](restart.md#15000-agents-again). **Both aims are still missed.** With the later rules for [a slow network](a-slow-network.md), it was 1.9; 2.0; 1.7 cores in all, and 0.09; 0.12; 0.07 on `controller`. Old and new were not run in turn.
 
 ## A loop that we built ourselves
 

@@ -81,8 +81,14 @@ With [postcards](beats-by-postcard.md), on an idle machine. Seconds until the la
 | Before postcards | **Not within 35**; 14.8; 16.5 | 2,100; 340; 667 |
 | With them | 19.6; 15.5; 12.9 | 598; 152; 123 |
 
-So the storm is smaller, and none of six starts has failed, but it is not gone. Why those dials fail was not traced. An agent without a controller never backs off, and three limits could feed that:
+So the storm is smaller, and none of six starts has failed, but it is not gone. It was [traced later](bugs/n2594-a-storm-of-dials.md). An agent without a controller never backs off, and three limits could feed that:
 the listener's backlog with 1 s to connect, the 5,000 newcomers that may have yet to greet, and the machine's 20,000 open files. With 3,932 agents and one core for each controller there was no storm.
+
+## A seventh of the site
+
+With 15,000 agents on one machine, a restart still takes 15 s, and 31,000 to 41,000 dials run out in the line of the *benchmark's* threads. So we gave the agents more cores for each, at a seventh of the size: 2,152 light agents on five cores, 12,300 chains, and one core for each controller, on a busy machine.
+Six servers failed as all controllers restarted. The last chain ran again after 5.1; 5.2; 5.0 s. That suggests about 5 s for the whole site with seven cores for each controller, and does not show it.
+A controller's handshakes took 2.6 ms each, so a third of the agents need 1.9 s. The rest of the time is not traced.
 
 ## What stands in the way
 

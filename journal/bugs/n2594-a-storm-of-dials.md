@@ -7,7 +7,7 @@ A controller hangs up on the oldest newcomer [once a quarter of its files have y
 
 **Fix.** Nobody is turned away until three quarters of the files are in use. The packaged services have 65,536 files, so 15,000 agents could not have caused it there.
 
-**What it gains.** With 2,152 agents on one busy core and 2,500 files for each controller, the hang-ups in the first 6 s fell from 4,597; 8,855; 2,514 to 545; 450; 560. That the two million had no further cause is not shown.
+**What it gains.** With 2,152 agents on one busy core and 2,500 files for each controller, the hang-ups in the first 6 s fell from 4,597; 8,855; 2,514 to 545; 450; 560. With 15,000 they fell to 1,073; 1,835; 1,509, and the dials from 141,000; 119,000; 87,000 to 88,000; 83,000; 87,000. All had their tables after 11 to 15 s, no sooner than before. That the two million had no further cause is not shown.
 
 **What stays.** A dial that has stood in line for 8 s is made again. That costs a controller no handshake.
 
