@@ -29,6 +29,6 @@ A stored chain without it now shows `"readmit": false`. Otherwise its status, an
 | Ask the agents for their revisions | A client is told that a change is saved before any agent has it. |
 | Agents keep their grants on disk, and resume alone | It needs a plant time with no controller, and a rule for agents whose disks are of different revisions. That is the way that could work, and it is a design of its own. |
 
-A controller with an empty directory, on any machine, ends the wait.
+The six orders ran again for 0.7.0, with the same outcome. A controller with an empty directory, on any machine, ends the wait.
 
 **A wrong guess.** I expected to change many tests. None had counted on a revoked attached chain staying out once it could run again.
