@@ -64,7 +64,7 @@ Now 16 rounds always run, and then 8 on each of up to seven more cores. The cloc
 | The busy machine, 16 starts | 4.9 to 8.4, and 12 of them over 6.7 | 4.6 to 4.9 in 14, then 5.5 and 6.7 |
 | The idle one | 9 to 18 | 8.3 to 9.2 in 24 starts, and up to 9.9 beside two other trials |
 
-So the idle machine really is slower, also for bytes. With few cores that all have a busy neighbour, one start in four still finds half as much again.
+So the idle machine really is slower, also for bytes. With few cores that all have a busy neighbour, a start still finds half as much again. At a load of 100, four of our last five did.
 The bookings for bytes had been fitted to the slower speed, and two cores were now given 16 Gbit/s, with 97% on time. So those costs count 1.3 times.
 
 ## What stands in the way
@@ -79,4 +79,4 @@ But half of two cores leaves 0.27, and with time to sleep it takes 0.58. A secon
 **Pictures on few cores** miss 99.9% on the idle machine, over a bridge and on two cores. The busiest wire thread took 0.8 of a core there, where 0.55 is booked. We take the rest for its wake-ups, which are not booked (N2923).
 In Python one process served all lanes, and took 0.9 of a core for hosted cameras. With a process for each lane, those had 99.999%. The paced run was repeated only where its senders lacked cores, and had 82%.
 
-**One core** runs the agent and all programs in turn, and a frame takes it 80 to 110 µs. There 42 loops in Python had 64% on time, and 15 of all rates 99.1%. It is now given about 30, which we have not run at the ordinary priority.
+**One core** runs the agent and all programs in turn, and a frame takes it 80 to 110 µs. There 42 loops in Python had 64% on time, and 15 of all rates 99.1%. It is now given 20 to 30, and 21 were all on time for 20 s.
