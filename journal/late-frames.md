@@ -90,7 +90,7 @@ The history checker holds each result against its release, its `deliver_at_us` a
 
 ## What followed
 
-[Spare time](spare-time.md) has the default, a quicker pace and protected chains, and says what remains.
+[Spare time](spare-time.md) has the default, a quicker pace and protected chains, and says what remains. [Hosts that are always late](hosts-that-are-always-late.md) has trials, moves and fallbacks.
 
 ## The rules in 0.7.0
 

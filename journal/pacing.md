@@ -71,6 +71,7 @@ If two grants have the same frame for one pacer, the newer one sends it: that is
 |---|---|
 | A message that has passed its pacer | Reserved. Only these parcels count when the way's loss is measured, and their delay counts from the end of the run and of the queues' bounds. |
 | The same, while its [room may be another's](../docs/switches.md#freed-room) (`ledger/grants/freed_room.h`, `agent/marking.h`) | Ordinary |
+| The rest of a message that is [too late for its pacer](hosts-that-are-always-late.md) | Ordinary |
 | News of a dropped frame, the name of a copy, a test parcel | That of the keep-alives |
 
 If the plant states the cards' addresses, each datagram goes from the way's own address to its far one. Otherwise, and always on loopback, it goes to the address that the neighbour has advertised.

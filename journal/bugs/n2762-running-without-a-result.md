@@ -11,4 +11,4 @@
 
 **Test.** `EarlyStarts.AChainsOnlyGrantNeedNotWaitUntilItsSinkHasHadAResult`.
 
-**Still open (N2764).** The last run still had 26 such gaps in ten minutes. They seem to begin when a move does.
+**What followed (N2764).** The last run still had 26 such gaps in ten minutes, each during a move. [Now every grant goes late](../hosts-that-are-always-late.md).
