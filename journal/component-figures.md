@@ -266,7 +266,7 @@ The table was not measured again for this release.
 
 ## Batches on more plants
 
-These add to [the figures](../docs/figures.md#what-batches-buy), by the same method. The packer batches compute alone, and ignores links, deadlines and phases.
+These add to [the figures](component-figures.md#what-batches-buy), by the same method. The packer batches compute alone, and ignores links, deadlines and phases.
 
 | Of the limit | No batches | The packer | Batches | Gain |
 |---|---|---|---|---|
@@ -523,3 +523,98 @@ bench/changeovers.py works
 | `apply --at`, until ready; `cancel` | 0.14 to 0.25; 0.02 to 0.03 | 3.0; 0.10 |
 
 The ledger recorded each switch 13 to 19 ms after its time of day, and no chain that carried frames lost a cycle.
+
+## Single features
+
+These stood in the manual until 0.7.0, which now has one line for most. Unless they say otherwise, they are from an idle 32-core virtual machine.
+
+### Pictures beside control loops
+
+`bench/planner/mixed_plants.py BINARY FOLDER --seeds 101 102` plans plants that mix periods of 4 ms to 1.2 s, with pictures of up to 25 MB. The two campuses have one seed each.
+The chains come in random order. The *best* is the most that any order held. The *bound* comes from a linear program that ignores deadlines and may pick the smallest chains.
+
+| Plant | Chains held | Of the best | After 10,000 changes | Of the bound | With `--load 1.5`, of the bound |
+|---|---|---|---|---|---|
+| Two server rooms | 1,428; 1,711 | 99.9; 99.9% | 100; 100% | 99.9; 99.9% | 97.1; 98.5% |
+| A campus of 20 buildings | 14,756 | 99.9% | 99.9% | 99.9% | 98.2% |
+| Rings of 1 Gb/s | 1,296; 1,314 | 97.9; 97.7% | 98.0; 98.1% | 96.6; 96.0% | 93.6; 93.6% |
+| `generate --topology campus --edge-nodes 200` | 2,897 | 98.9% | 99.2% | 97.1% | 94.4% |
+
+**The rings miss the aim of 98% of the best.**
+
+### Cameras on one lane
+
+With [made-up times](batches.md#cameras-that-are-triggered-together), one lane holds 92 to 100% of the cameras of one kind that a simulated batcher serves, which proves nothing.
+**Cameras of 100 and 40 Hz together reach only 71% where their phases are free, against an aim of 90%.** A grant has the same slots in every period, so a batch of each kind must fit into 5 ms.
+
+### Entries in the switches
+
+`bench/way_tables.cpp` counts what the [trees](../docs/switches.md#trees-and-ways) of seed 1 ask of the median switch and of the fullest. An industrial switch cannot hold a campus's static entries, so such a plant needs routes.
+
+| Plant | Trees | Static entries | Routes, with a default for each tree |
+|---|---|---|---|
+| Steelworks | 5 | 6,683; 7,720 | 45; 2,781 |
+| `rooms` | 4 | 7,443; 7,767 | 80; 1,644 |
+| `rings` | 32 | 15,493; 44,665 | 387; 15,417 |
+| `campus` | 9 | 125,109; 150,706 | 135; 37,693 |
+
+### What batches buy
+
+`bench/batches.py BINARY FOLDER --seeds 21 22 23` fills 400 edge nodes with wide links. Deadlines leave time for a full [batch](../docs/batches.md), and the *limit* is what would fit with as few batches as can be, if lanes could be divided at will.
+**The batches' times are made up after published curves. We have run them on no GPU.**
+
+| Programs | Without batches, of the limit | With them | Gain, times |
+|---|---|---|---|
+| Twelve, mostly small models | 45–52% | 97% | 1.9–2.1 |
+| The same, with `"protection": "edge"` | 44–50% | 93% | 1.9–2.1 |
+| Detectors | 74–79% | 97% | 1.2–1.3 |
+| 400, mostly rare | 45–50% | 91–93% | 1.8–2.0 |
+
+On the steelworks' usual links batches gain 1.2 to 1.4 times. Where links run out even without them, between 1.6% fewer and 1.6% more chains fit.
+
+### What protection costs
+
+Of `hollowmere generate works --chains 6000`, `protection_bench works none standby edge full` holds 4,540 unprotected chains. It holds 97% as many with
+`"protection": "edge"`, 64% with `"full"`, and 49% with a standby.
+
+### What ladders buy
+
+`bench/planner/compare.py strategies works strategies.svg` compares five [ways to allow for jitter](../docs/internals/planner.md#other-strategies) on `generate works --chains 4600 --seconds 0`.
+Every link has 2 ms of jitter at p99, and each chain is simulated for 100,000 cycles.
+
+![Chains admitted and cycles on time, for five strategies](strategies.svg)
+
+### A zone goes dark
+
+In `bench/zone_outage.py ROOMS east --agents 20`, 442 chains of the two server rooms ask for [`zone` protection](../docs/protection.md). Then one room goes dark.
+
+| | An agent on each switch | Passive switches |
+|---|---|---|
+| Chains that get it; the aim is 420 | 432; 436; 434 | **402; 402; 407** |
+| Out for more than 30 ms and more than one period, with the controllers stopped | None of 269; 270; 274 | None of 230; 228; 242 |
+| The same during a changeover | None of 269; 272; 278 | None of 230; 228; 241 |
+
+### Failures and paced streams on Linux bridges
+
+| Failure | Times | Slowest until `running` | Slowest until `revoked`, for a chain with no other way or room | Cycles lost by other chains |
+|---|---|---|---|---|
+| A cut in the ring | 10 | 664 ms | 966 ms | 0 |
+| A dead switch | 10 | 502 ms | 974 ms | 0 |
+
+In one `make demo-real`, [the pilot line](../docs/switch-setup.md#try-it-on-one-machine) had all 207 results on time during a copy of 800 MB. A cut, and the loss of the cameras' host, left gaps of 133 to 201 ms.
+
+`bench/paced_streams.py` has one server take in paced streams over loopback, and send them on. There, 24 streams of 20 Mbit/s had all 3,648 frames on time in three runs, and one of 950 had 151 of 152.
+Both took half a core. Four of 1,000 had 99.5% on time.
+
+### State and params
+
+`bench/state_cost.py` passes one chain through two agents and a Python stage at 50 frames a second, on a busy machine. The table has the processor time that a frame took, in microseconds.
+Most of it is for waking up, which varies more than the smaller cases differ.
+
+| The chain has | Both agents' carriers | The stage |
+|---|---|---|
+| None of these | 1,304; 855; 867 | 360; 263; 266 |
+| The time of its picture | 1,144; 930; 877 | 317; 289; 272 |
+| `params` of 4 kB, parsed in each turn | 1,123; 867; 881 | 396; 336; 346 |
+| A state of 4 KiB | 847; 973; 905 | 274; 284; 274 |
+| A state of 64 KiB | 1,270; 1,356; 1,519 | 295; 295; 310 |

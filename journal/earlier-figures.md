@@ -111,7 +111,7 @@ Every passive ledger passed `verify` and the outside checker, and `simulate` dro
 **Protected, attached chains miss the aim of 85%** by the first count, since they book their rate twice on the links that a grant shares with its fallback.
 The passive steelworks has no jitter on its links, since that stood for switches that are processes. A passive plan takes several times as long as one with agents.
 
-`bench/planner/mixed_plants.py BINARY FOLDER --passive --seeds 301 302` compares orders [as above](../docs/figures.md#pictures-beside-control-loops). The campus has the first seed alone.
+`bench/planner/mixed_plants.py BINARY FOLDER --passive --seeds 301 302` compares orders [as above](component-figures.md#pictures-beside-control-loops). The campus has the first seed alone.
 
 | Passive plant | Chains held | Of the best | After 10,000 changes | Of the bound | With `--load 1.5`, of the bound |
 |---|---|---|---|---|---|

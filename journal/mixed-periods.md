@@ -5,7 +5,7 @@ On the plants of `bench/planner/plants.py`, release 0.4.0 held 83 to 93% in rand
 named a link, and the median such link was a third booked. A chain of period P needs its slots in every repeat. So slots that are full for
 gcd(P, Q) in a row, from chains of period Q, close the link to it in every phase. A tenth of those links' slots were full.
 
-Counts below are chains admitted in random order. We tuned on seeds 1 to 6 of `rings` and 1 to 3 of `rooms`. [The figures](../docs/figures.md#pictures-beside-control-loops)
+Counts below are chains admitted in random order. We tuned on seeds 1 to 6 of `rings` and 1 to 3 of `rooms`. [The figures](component-figures.md#pictures-beside-control-loops)
 are from other seeds, and from a generated campus with other tasks. Any weight moves one plant's count by about 4.
 
 ## The choice: place first, then level

@@ -61,7 +61,7 @@ The picture's time travels as an offset from the release, in each parcel's head.
 
 ## What it costs
 
-[The figures](../docs/figures.md#state-and-params) are from a machine that others were using. Only a state of 64 KiB stands out from the noise, with about 0.5 ms a frame in both agents together, and
+[The figures](component-figures.md#state-and-params) are from a machine that others were using. Only a state of 64 KiB stands out from the noise, with about 0.5 ms a frame in both agents together, and
 parsing 4 kB of params, with about 70 us in Python. A chain that uses none of it took 562 to 1,016 us in six runs, and 605 to 1,025 in six runs of the build before, which took turns with them.
 So a cost below about a fifth would not have shown. By the code, such a chain pays one byte in each parcel, 72 in each turn's record, and a look at its stages.
 
