@@ -29,6 +29,7 @@ All of that is argument. We played no packets beyond those of `test_port_levels`
 | Change | Verdict |
 |---|---|
 | A draining fallback is judged with its own grant (N2805) | Weaker in one case, and strict again. A fallback also drains while its grant stays, and was then judged with no grant at all. |
+| A hosted camera's two grants in a repair (N3024) | The checker took runs with the same start, rate and links for two pictures, and refused sound ledgers. Now the longest counts. Any other overlap is still a fault. The reader wrote this, and nobody else has read it. |
 | The plant of three tests for N1502 | The joint bound made it fit, so they failed. It has 1,000 foreign bytes more, and they now show N3043 too. |
 | Trials go early and late, in two tests | Rightly different: they assert the opposite rule, as strictly. |
 | Five more tests of agents keep their booked times | We ran them without. One passes. Three lack only the drop or lateness that they are about. In the fifth, two words are 23.2 ms apart where it allows 20.5, as can follow an early result. |

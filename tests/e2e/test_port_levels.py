@@ -11,8 +11,8 @@ import harness
 from harness import run_json
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
-from check_ledger import faults_of  # noqa: E402
-from checker.ports import Ports  # noqa: E402
+from check_ledger import _pacer_faults, faults_of  # noqa: E402
+from checker.ports import Cabling, Ports  # noqa: E402
 
 SLOT_US, PERIOD_US = 100, 100_000
 
@@ -229,6 +229,23 @@ class Levels(harness.TestCase):
         self.assertEqual([clashes("draining", 1, slots) for slots in (0, 5)], [True, False])
         for phase in "active", "draining":  # one that is replaced drains while its grant stays
             self.assertEqual([clashes(phase, 3, slots) for slots in (0, 5)], [False, True])
+
+    def test_n3024_a_hosted_cameras_picture_serves_two_grants_that_begin_together(self):
+        plant, (status, *_) = along_a_line(1)
+        camera = next(node for node in plant["nodes"] if node["id"] == status["spec"]["source"])
+
+        def clashes(later=0, longer=0):
+            repair = copy.deepcopy(status["grants"][0]) | {"id": 2, "phase": "installing"}
+            repair["hops"][0]["runs"][0][0] += later
+            repair["hops"][0]["runs"][0][1] += longer
+            both = status | {"grants": [repair, *status["grants"]]}
+            return bool(list(_pacer_faults(plant, Cabling(plant), both)))
+
+        self.assertFalse(clashes(longer=5))
+        self.assertTrue(clashes(later=1))
+        self.assertTrue(clashes(longer=100_000))
+        del camera["host"]
+        self.assertTrue(clashes(longer=5))
 
     def test_a_class_that_nothing_marks_is_a_fault(self):
         plant, chains = funnel("small")

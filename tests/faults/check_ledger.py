@@ -32,13 +32,16 @@ def _pacer_faults(plant, cabling, status):
     """A pacer must rest between two runs. A fallback's runs replace only those that lead to a node which it covers.
 
     Two specs never release the same instance, so each is judged by itself. Nor do the old and the new grants of a move,
-    so a fallback that drains is judged with the grant that it protects."""
+    so a fallback that drains is judged with the grant that it protects.
+
+    A hosted camera sends its picture once for grants whose runs differ only in length, so the longest of those counts.
+    """
     by_id = defaultdict(list)
     for fallback in fallbacks(status):
         by_id[fallback["id"]].append(fallback)
     for instances in [[], *by_id.values()]:
         busy, dead = defaultdict(set), instances[0]["covers"]["nodes"] if instances else []
-        flowing = present(status)
+        flowing, pictures = present(status), defaultdict(set)
         if instances and instances[0].get("phase") == "draining" and "grant" in instances[0]:
             flowing = [grant for grant in status["grants"] if grant["id"] == instances[0]["grant"]]
         for grant in flowing + instances:
@@ -49,7 +52,11 @@ def _pacer_faults(plant, cabling, status):
                     first, count, rate = hop["runs"][0]
                     rest = -(-cabling.frames(spec, hop, message)[1] // rate)
                     pacer = hop["from"], message, hop["pacer"], json.dumps(spec, sort_keys=True), period
-                    busy[pacer].add((first % period, count + rest, *hop["links"]))
+                    busy[pacer].add(run := (first % period, count + rest, *hop["links"]))
+                    if cabling.hosts(hop["from"]) and "covers" not in grant:
+                        pictures[pacer, first % period, rate, tuple(hop["links"])].add(run)
+        for (pacer, *_), runs in pictures.items():
+            busy[pacer] -= runs - {max(runs)}
         for (sender, *_, period), runs in busy.items():
             starts = sorted(run[0] for run in runs)
             if any(sum(run[:2]) > following for run, following in zip(sorted(runs), [*starts[1:], starts[0] + period])):
