@@ -27,11 +27,15 @@ class AddedCable(harness.TestCase):
         return cluster
 
     def assert_mended(self, cluster):
-        stored = {one["id"]: one for one in json.loads((self.fixture / "ledger.json").read_text())["chains"]}
         message = cluster.wait_state("line-2", "revoked")["message"]
         self.assertIn("its stored grant overbooks the plant", message)
         self.assertIn(self.fault, message)
-        self.assertEqual(cluster.wait_state("line-1", "running")["grants"], stored["line-1"]["grants"])
+        self.assert_kept(cluster, "line-1")
+
+    def assert_kept(self, cluster, *names):
+        stored = {one["id"]: one for one in json.loads((self.fixture / "ledger.json").read_text())["chains"]}
+        for name in names:
+            self.assertEqual(cluster.wait_state(name, "running")["grants"], stored[name]["grants"])
         cluster.verify()
 
     def test_verify_names_the_fault(self):
@@ -54,5 +58,18 @@ class AddedCable(harness.TestCase):
 
 
 class PutBesideAChange(AddedCable):
+    """This one overbooked its switch only by the bound of that release, so it loses nothing."""
     fixture = FIXTURES / "put-beside-change"
-    fault = "its buffer_bytes is 30000"
+
+    def assert_mended(self, cluster):
+        self.assert_kept(cluster, "line-1", "line-2")
+
+    def test_verify_names_the_fault(self):
+        plant = json.loads((self.fixture / "plant.json").read_text())
+        harness.run("verify", self.fixture / "plant.json", self.fixture / "ledger.json")
+        switch, = (node for node in plant["nodes"] if node.get("passive"))
+        switch["buffer_bytes"] = switch["port_buffer_bytes"] = 29_000
+        smaller = self.folder / "smaller.json"
+        smaller.write_text(json.dumps(plant))
+        said = harness.run("verify", smaller, self.fixture / "ledger.json", expect=1)
+        self.assertIn("its buffer_bytes is 29000", said.stdout)
