@@ -80,7 +80,7 @@ They do show that the number admitted varies by half between starts on one machi
 | N3021 | Three held results came up to 110 ms before `deliver_at_us`, as a restore took their PLC back to a host that had just restarted. | Once. 15 further restores did not repeat it. | Not seen in five |
 | N3022 | `apply` of a pool with fewer seats leaves the old ones running, and a partly refused one leaves seats that disagree. With a seat retired, `status` says `Healthy`, and `explain` keeps a bound that needs all seats. | Every time | No pools |
 | N3023 | On links that are later than declared, a planned move of a triggered chain can set `may_have_skipped` with nothing missing. | 9 in 86 changes of host | 18 in 77, with 7 parts missing |
-| N3024 | `check_ledger.py` refuses a ledger that `verify` accepts. In the first that was seen, a displaced grant and its successor had a long and a short run on the camera's pacer, with the same start, rate and links. That is a second form of [N2805](bugs/n2805-a-fallback-that-drains.md). | 9 of 404. With the checker of c4e626a1 one is left, of graphs. | Not tried |
+| N3024 | `check_ledger.py` refuses a ledger that `verify` accepts. In the first that was seen, a displaced grant and its successor had a long and a short run on the camera's pacer, with the same start, rate and links. That is a second form of [N2805](bugs/n2805-a-fallback-that-drains.md). | 9 of 404. With the checker of c4e626a1 one is left, in which a graph's repair gives a camera another host. | Not tried |
 
 ## Not tried
 
