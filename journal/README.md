@@ -56,6 +56,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [port-levels](port-levels.md): a port's delay follows its load.
 - [assign](assign.md): hosts, trees and classes, chosen so that bursts do not meet.
 - [port-limits](port-limits.md): what physically limits rings and plants without `assign`, and one memory bound for two classes.
+- [port-memory](port-memory.md): four tighter bounds, of which two were built, and why a lost room or core switch still revokes so many.
 - [plants-as-owned](plants-as-owned.md): generating the plant that users own, and protection that is empty.
 - [hosted-plans](hosted-plans.md): cheap refusals, the choice of a host, and why putting levels off did not help.
 - [ladders](ladders.md): why a hop gets a few chances, and how they are chosen.
@@ -119,7 +120,8 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [repairs](repairs.md): repairs that preempt: the second design, partly superseded by final-solve.
 - [passive-campus-live](passive-campus-live.md): why agents of many machines fell behind, and where a lost room's seconds went.
 - [large-failures](large-failures.md): repairs that grow with the cores: the floor, what each change gave, and what is still too slow.
-- [one-repair-policy](one-repair-policy.md): no mode for large failures, and no chain revoked for want of time.
+- [one-repair-policy](one-repair-policy.md): no mode for large failures. Its leave to miss the two seconds was taken back.
+- [brief-searches](brief-searches.md): the net takes every chain again, searches get cheap, and puts wait only near a failure.
 - [crowds](crowds.md): one pass on all threads with a fixed end, and why a hosted room lost three chains in four.
 - [a-stall-warns-of-others](a-stall-warns-of-others.md): one host's stall makes the leader wait for all.
 - [final-solve](final-solve.md): flags and one ordered solve instead of pairwise rights, and which requests wait meanwhile.
@@ -137,10 +139,12 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [a-booking-is-the-latest-time](a-booking-is-the-latest-time.md): real frames go early, and every proof stands.
 - [late-frames](late-frames.md): late frames go on, one rule for slow jobs, and results at a fixed time.
 - [spare-time](spare-time.md): default waits, a quicker pace and staggered phases, with what each gains and costs.
+- [hosts-that-are-always-late](hosts-that-are-always-late.md): one rule for trials, moves and fallbacks, and what keeps the median above a batcher's.
 - [triggers](triggers.md): standing slots, tags and recipes for single parts.
 - [one-word-for-each-part](one-word-for-each-part.md): one count from the camera to the sink's program.
 - [pools](pools.md): independent cameras share a batch's seats, and what is not built.
 - [small-frames](small-frames.md): what a small frame costs, and why sharding would not reach a thousand loops.
+- [programs-beside-the-agent](programs-beside-the-agent.md): why admitted loops were late, and what stands in the way of a thousand.
 - [carrier-parts](carrier-parts.md): the carrier in parts with one job each.
 - [wire-threads](wire-threads.md): bytes leave the thread that decides.
 - [processor-time](processor-time.md): agents are booked by their own timing.
@@ -184,6 +188,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [heartbeats-under-load](heartbeats-under-load.md): being slow brings the controllers no more work.
 - [the-judge-rests](the-judge-rests.md): the judge on its own thread, and what a heartbeat over TCP costs.
 - [beats-by-postcard](beats-by-postcard.md): heartbeats as datagrams, and what an idle agent costs.
+- [a-slow-network](a-slow-network.md): how late replies multiplied packets, and the rules that end it.
 - [loads](loads.md): changeovers zone by zone on threads, and what a load still waits for.
 - [plant-edits](plant-edits.md): a change of the plant is built ahead, and logged as an edit.
 - [restart](restart.md): where a restart's time goes, and why TLS sessions are not resumed.
@@ -227,11 +232,13 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 
 - [second-reading-for-0.7.0](second-reading-for-0.7.0.md): verdicts on the tests that this release changed.
 - [second-reading-of-late-frames-and-triggers](second-reading-of-late-frames-and-triggers.md): the same for late frames, triggers and crowds. A weakened trial was taken back.
-- [second-reading-of-defaults-and-parts](second-reading-of-defaults-and-parts.md): the same for default waits, parts and the one repair policy. Seven changes were weaker.
 - [outside-check-of-rings-and-triggers](outside-check-of-rings-and-triggers.md): rings, groups, triggers and held results under faults, and five finds.
 - [outside-check-of-0.7.0](outside-check-of-0.7.0.md): records under faults, held against each promise.
 - [second-reading-of-defaults-and-parts](second-reading-of-defaults-and-parts.md): seven weakened checks, and how each was made strict again.
 - [outside-check-of-defaults-and-parts](outside-check-of-defaults-and-parts.md): eleven records with default settings under faults, and seven finds.
+- [last-outside-check-of-0.7.0](last-outside-check-of-0.7.0.md): a record of 698 faults and changes, with failed switches, graphs, batches and restores, and seven finds.
+- [second-reading-of-the-last-changes](second-reading-of-the-last-changes.md): whether two tighter port bounds are sound, and four faults found by reading.
+- [checks-of-0.7.0](checks-of-0.7.0.md): the data of eight releases, upgrades of running plants, old programs and the package.
 - [a-newcomers-eight-cameras](a-newcomers-eight-cameras.md): what a newcomer had to read and to guess.
 - [silent-regions-on-passive-switches](silent-regions-on-passive-switches.md): why half of those seeds failed.
 - [checking-levels](checking-levels.md): the ports' levels from outside, and the small class on Linux bridges.

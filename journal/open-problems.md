@@ -1,6 +1,6 @@
 # Open problems
 
-[Known issues](../README.md#known-issues) lists the bugs that are open. This page has the rest: aims that are missed, limits of the design, and what is not tested.
+[Known issues](../docs/known-issues.md) lists the bugs that are open. This page has the rest: aims that are missed, limits of the design, and what is not tested.
 Each line links to its evidence. Take a line out when it is done. [Figures](../docs/figures.md) has the current numbers.
 
 ## Aims that are missed
@@ -16,12 +16,13 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | The outage for a switch or 40 nodes is 20 to 30 ms longer than the baseline's. | No longer | [baseline](baseline.md#030-against-the-baseline) |
 | Decisions a second: 1.2 to 1.5 times etcd's puts. The controller's thread is full, and nothing in its profile stands out. | Twice etcd's | [less-work](less-work.md#plain-chains) |
 | Fully protected decisions on 8 cores: 3,600 to 4,100 a second, which is twice 0.2.0's by the same script | 7,000 | [less-work](less-work.md#protected-chains) |
-| With 128 kB for each port of a passive switch, the 30th refusal comes at 71 to 90% of the chains that agents hold. | 80% | [Figures](../docs/figures.md#on-passive-switches) |
-| With attached, protected chains and 512 kB, it comes at 57 to 65%. | 85% | [Figures](../docs/figures.md#on-passive-switches) |
-| Rings hold 96 to 98% of the best order's chains, and a mix of cameras 71% of a batcher's. | 98%, and 90% | [Figures](../docs/figures.md#chains-held) |
-| A server carries 80 to 100 control loops, since a frame takes 56 µs of its one deciding thread. | 1,000 | [rings](rings.md) |
-| A hosted camera's median latency is 3.4 times a batcher's, and protected chains do not go early. | 1.25 times | [late-frames](late-frames.md) |
-| Nothing is planned ahead for a room, so a very full plant loses chains that have room. | 2% more than one pass | [crowds](crowds.md) |
+| Rings with small ports hold 85 to 87% of what agent switches hold, and plants without `assign` as little as 36%. | 95%, and none below 90% | [port-memory](port-memory.md), [port-limits](port-limits.md) |
+| A lost room of the hosted campus revokes 40% of its chains, and a core switch 80%. | As with agent switches, 1 to 5% | [port-memory](port-memory.md) |
+| Rings hold 96 to 98% of the best order's chains, and a mix of cameras 71% of a batcher's. | 98%, and 90% | [Figures](../docs/figures.md#single-features) |
+| A server carries 60 to 190 control loops, since a frame takes 27 to 36 µs of its one deciding thread. 25 Gbit/s need three cores or more. | 1,000; two cores | [programs-beside-the-agent](programs-beside-the-agent.md) |
+| With 32 hosted cameras, the median latency is 1.7 to 1.9 times a batcher's. | 1.25 times | [hosts-that-are-always-late](hosts-that-are-always-late.md) |
+| Nothing is planned ahead for a room, so a very full plant loses chains that have room. | 2% more than one pass | [brief-searches](brief-searches.md) |
+| A host's first stall displaces its chains, since it looks like a death. | Under 5% | [a-stall-warns-of-others](a-stall-warns-of-others.md) |
 | Chains held with batches where links run out first: up to 3.5% fewer than with none | Never fewer | [batches](batches.md) |
 | After 50 failures, 24 full plants lack 3 of 2,496 chains and 8 of 1,477 protections. Gaps on trees are 12% longer, and 47% on the worst. | None, and 10% | [healing](healing.md#open) |
 | Outages of batched chains: 250 to 280 ms at p99 when 40 nodes fail, against 130 to 140 | Two cycles more than without batches | [batches](batches.md#live) |
