@@ -1,4 +1,4 @@
-# Three releases side by side
+# Releases side by side
 
 The aim for 0.5.0 was that chains held, outages, waits and decisions a second stay within 5% of 0.4.0's, and that the loss of 40 nodes costs at most 110 ms.
 
@@ -66,4 +66,52 @@ Losing the leader costs half of what it did, and the ring and the daisy chain ho
 **0.5.0 is slower than the baseline in its rate, in every wait, and after the loss of a switch or of 40 nodes.**
 This workload has no batches, graphs or passive switches, so it does not show what those bring.
 
-[The manual's figures](../docs/figures.md) are the three runs of the first table.
+## 0.7.0 against 0.6.0 and the baseline
+
+The aim for 0.7.0 was that the steelworks loses nothing. **It is level with 0.6.0, but for 0.3% fewer chains on the tree and a few more refusals. Both are slower than the baseline.**
+
+Here the three commits took turns on one such machine, in the table's order, with `hollowmere bench --seed 9637`. Nothing was tuned to that seed. Every run passed its checks.
+The host withheld 1.6; 4.5; 1.1 core-seconds from the two older commits together, and 0.8; 0.7; 0.5 from 0.7.0. That may flatter 0.7.0 in the second run.
+
+| | Baseline (213c792) | 0.6.0 (4665c882) | 0.7.0 (a53588ee) | Change from 0.6.0 | From the baseline |
+|---|---|---|---|---|---|
+| Chains held: tree, of 6,000 | 4,487; 4,498; 4,490 | 4,524; 4,515; 4,526 | 4,514; 4,506; 4,512 | **-0.3%** | +0.5% |
+| Ring, of 1,500 | 1,109; 1,116; 1,118 | 1,149; 1,150; 1,159 | 1,143; 1,147; 1,152 | -0.3% | +2.8% |
+| Daisy chain, of 1,500 | 1,106; 1,121; 1,113 | 1,141; 1,134; 1,138 | 1,131; 1,147; 1,146 | +0.7% | +3.0% |
+| Outage p99, ms: a node | 80; 70; 80 | 80; 80; 80 | 80; 80; 80 | None | None |
+| Eight and the leader | 220; 210; 210 | 130; 130; 120 | 120; 120; 120 | -10 ms | -90 ms |
+| A switch | 120; 120; 110 | 140; 140; 140 | 130; 130; 130 | -10 ms | **+10 ms** |
+| Forty nodes | 120; 120; 130 | 150; 160; 140 | 160; 140; 150 | None | **+30 ms** |
+| Revoked | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | | |
+| Sound links suspected meanwhile | 0; 0; 0 | 0; 0; 0 | 0; 0; **53** | | |
+| Chains displaced by false alarms | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | | |
+| One client, to `admitted`, p50, ms | 1.53; 1.59; 1.73 | 2.09; 1.97; 1.91 | 1.94; 1.90; 1.88 | -3.7% | **+19%** |
+| p99 | 2.67; 2.87; 2.80 | 3.71; 3.50; 3.33 | 3.19; 3.15; 3.20 | -8.9% | **+14%** |
+| To `running`, p50 | 4.03; 4.42; 3.81 | 4.57; 5.29; 4.86 | 4.39; 5.07; 4.23 | -9.7% | +9.0% |
+| p99 | 6.66; 6.85; 6.33 | 8.91; 9.57; 9.54 | 8.53; 10.11; 8.44 | -11% | **+28%** |
+| Decisions a second, 512 clients | 34,957; 36,266; 36,917 | 25,785; 22,536; 25,091 | 25,373; 24,425; 24,467 | -2.5% | **-33%** |
+| Their p99, ms | 34; 47; 33 | 58; 65; 66 | 61; 48; 59 | -9.3% | **+73%** |
+| Refused | 0; 5; 3 | 0; 0; 4 | 9; 4; 5 | +5 | +2 |
+
+A change is bold where every run of 0.7.0 is worse than every run of the other commit. None of the following has been traced.
+
+- **The tree holds 12 chains fewer than in 0.6.0.** The nearest runs are one chain apart, and three runs of one commit have [differed by 37](where-the-time-goes.md#the-steelworks), so this may be noise.
+- The ring, the rate and the refusals are also worse than 0.6.0's by their medians, but there the runs overlap or meet.
+- **One run suspected 53 sound links,** which displaced no chain. No run of the older commits suspected any.
+- **Forty nodes still miss the 110 ms.** What earlier releases lost against the baseline has not been won back.
+
+### A plan on passive switches
+
+After each run of 0.7.0, `bench/planner/deployed.py --seeds 9637 --variants shuffled` ran for each family, all six at once. Times are in milliseconds, and include refusals.
+The mean and the p99 are each the median of three runs. No run was more than a fifth from it.
+
+| Family | Held: agent switches; deployed; shuffled | Mean and p99 with agent switches | Deployed | Deployed and shuffled |
+|---|---|---|---|---|
+| `halls` | 1,452; 1,456; 1,456 | 0.25; 1.7 | 0.62; 2.9 | 0.62; 3.0 |
+| `campus` | 2,891; 2,927; 2,930 | 0.15; 0.81 | 0.23; 0.60 | 0.24; 0.62 |
+| `rooms` | 1,274; 1,271; 1,274 | 0.23; 1.6 | 0.83; 7.4 | 0.76; 5.1 |
+| `rings` | 1,334; 1,360; 1,360 | 0.48; 11 | 0.42; 1.8 | 0.38; 1.5 |
+| `conveyors` | 1,230; 1,072; 1,027 | 1.6; 14 | 0.74; 5.4 | 0.76; 6.1 |
+| Steelworks | 1,600; 1,600; 1,600 | 0.02; 0.06 | 0.20; 0.53 | 0.20; 0.55 |
+
+[The manual's figures](../docs/figures.md) are those of 0.7.0 in these two tables.
