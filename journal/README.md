@@ -43,7 +43,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [baseline](baseline.md): the first whole version, against which later ones are measured.
 - [checks-of-0.5.0](checks-of-0.5.0.md): sanitizers, demos, fresh seeds and the outside check after the last fix.
 - [what-the-fixes-cost](what-the-fixes-cost.md): `bench` on 0.5.0 and 0.6.0, alternately.
-- [three-releases](three-releases.md): `bench` on the baseline, 0.4.0 and 0.5.0, alternately.
+- [three-releases](three-releases.md): `bench` on the baseline and on releases from 0.4.0 to 0.7.0, alternately.
 - [measuring](measuring.md): what `replay` and `bench` count, so that a report cannot flatter.
 - [first-figures](first-figures.md): all the figures of the first release.
 - [component-figures](component-figures.md): figures of the planner, the log, the API's calls and the file readers.

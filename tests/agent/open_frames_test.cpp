@@ -4,6 +4,7 @@
 
 #include "one_chain.h"
 #include "support/known.h"
+#include "works.h"
 
 namespace hollowmere::agent {
 namespace {
