@@ -632,3 +632,7 @@ Both runs had one plant and 275 s of changes. **The second's machines were much 
 In the last row 1,820 searches gave up. The plans were timed on a busy machine. **So Hollowmere refuses the control loops on such machines, once it is told of them.**
 The 8,289 were then loaded on the third cluster, and 8,155 ran after 25 s. Over 110 s, **99.1% of their real frames were on time,** and 97.8 to 99.9% in each 5 s.
 Most of that gain is from the loops being left out: in the undeclared plant, the sinks of 40 ms had 99.2% of their results, and here 99.4%. These machines were also worse than the declared one, with pauses of over 100 ms. No profile of one machine holds for the next.
+
+## Release 0.7.0
+
+**The question, written before the run.** With all of those mends, does the hosted campus start together, load, and keep its promises through ten minutes of changeovers and faults, on a new seed? Does it start three times out of three with an agent on every switch, and then take its chains?
