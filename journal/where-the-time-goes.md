@@ -636,3 +636,85 @@ Most of that gain is from the loops being left out: in the undeclared plant, the
 ## Release 0.7.0
 
 **The question, written before the run.** With all of those mends, does the hosted campus start together, load, and keep its promises through ten minutes of changeovers and faults, on a new seed? Does it start three times out of three with an agent on every switch, and then take its chains?
+
+**It starts in 2.5 s, loads in 17 s, and runs its ten minutes with no collapse. Of its real frames 98.1% are on time. It keeps the two seconds for a server, a rack and a core switch, and misses them for rooms and restarts. With an agent on every switch it starts and stays up, three times of three.**
+
+This is 180b2ef4 with no counters added, on 104 new machines and seed 9204, with default settings and the plant as generated. It ran once. Of its 14,651 admitted chains, 1,361 were attached.
+Over the first 109 s the median agents' machine lost 3% of its time to other tenants, and the worst 16%. For a second or two, single ones lost 70%. The earlier run had other machines and another seed, so small differences mean nothing.
+
+| | 8914a03f | Now | Limit | How the limit is counted |
+|---|---|---|---|---|
+| Until all 1,000 agents are healthy, s | 2.5 | 2.5 | 0.4 | 3,000 handshakes of 3 ms, over 24 cores |
+| Until all 3,140 are, s | Collapsed | 3.5; 4.5; 2.5 | 1.2 | The same, for 9,420 |
+| Load: until all run, s | 19.5 | **16.6** | 0.8 | 0.19 ms of planning for a chain over 24 cores, and 0.7 s to apply them |
+| A room: until 90% of those that get a place run, s | 1.4 | 1.5 | 0.4 | Detection on hosts that are behind, and one entry |
+| Until 90% of the others are revoked, s | 2.46 | 1.57 | 0.95 | The final verdict and one entry |
+| All controllers restart: no answer for, s | 2.3; 2.8 | **2.2; 3.9** | 0.7 | An election, and those handshakes |
+| A change's wait: median; p99 | 12 ms; 13.7 s | 11 ms; **3.6 s** | 5 ms | One plan and one commit |
+| Real frames on time, with no fault | 97.2% | **98.1%** | | |
+| Times that a chain had no result for 20 s | 26 | 0 | | |
+
+### Phases
+
+Seconds until half, 90% and all of the chains had passed. The load was admitted after 4.2 / 10.3 / 14.0 s, and ran after 4.3 / 10.5 / 16.6 s.
+
+| Fault | Chains on it | Displaced | Running again | Revoked | When | Past 2 s |
+|---|---|---|---|---|---|---|
+| A server | 28 | 0.30 | 0.38 / 0.40 / 0.40 | 0 | | 0 |
+| A rack | 202 | 0.17 | 0.27 / 0.39 / 1.44 | 9 | 1.53 | 0 |
+| A room of 50 servers | 828 | 0.48 to 0.62 | 0.96 / 1.52 / **9.30** | 311 | 1.56 / 1.57 / **7.74** | **16** |
+| A room and the leader | 865 | 1.22 | 1.78 / **2.03** / 3.59 | 369 | **2.03** | **329** |
+| Two rooms, 0.5 s apart, from the first | 1,858 | 1.18 | 1.68 / **2.49** / 6.34 | 752 | **2.49** / 2.49 / 5.20 | **948** |
+| A core switch | 774 | 0.47 | 0.68 / 0.98 / 1.54 | 535 | 1.59 / 1.59 / 1.61 | 0 |
+| All controllers restart as a rack fails | 185 | 4.12 | **4.94** / 5.40 / 6.38 | 5 | **4.99** | **185** |
+
+Every chain had settled before its fault ended. With the leader paused, no read was answered for 0.8 and 0.6 s. The second restart had another 0.5 s soon after. The ten minutes had no other gap of half a second, and no other election.
+All 12,028 changes were answered, the slowest after 20 s. A new chain waited 6.8 s at p99 within 22 s of a fault, and 2.1 s otherwise.
+With no fault, noise displaced chains 2,502 times. Of those, 44 were revoked, and 22 took over 2 s.
+
+With an agent on every switch, all 3,140 stayed healthy for the rest of each 45 s, with no further election, and a read took 7 to 9 ms. After the third start, 14,427 chains ran after 5.8 / 9.1 / 9.8 s. No fewer than 3,134 agents were healthy meanwhile, and none of its chains was displaced.
+
+### What the sinks heard
+
+No sink got wrong bytes, or a word twice or out of order from one host. The last ledger passed `verify`, the controllers agreed, and no process died.
+
+**Of 10,488 changes of host, the record cannot clear one (N2982).** A chain of 40 ms moved and came straight back, and its PLC's second host gave two results in between. The players record only gaps of over a period and 100 ms, and two missing results leave 120 ms.
+So the record does not say whether the first host gave those too. The sinks' own counts for that chain have no miss. We take it for the record's fault, and have not shown it. In 57 other changes the next host's first result came up to 27 ms before the last one's, which is within the error of the machines' clocks.
+
+| Results at the real sinks with no fault, by period | 4 ms | 8 ms | 20 ms | 40 ms | 250 ms | 1 s |
+|---|---|---|---|---|---|---|
+| All | 93.7% | 98.2% | 99.6% | 99.85% | 99.9% | 98.4% |
+| While the sink's machine lost under 2% of its time | 98.7% | 99.8% | 99.86% | 99.95% | 99.86% | 98.6% |
+
+Of the misses among 30 million real frames, 69% were `overran`, 25% `host_lag` and 3% `jitter`. Most are of the control loops, which [a plant that declared these machines would refuse](#if-the-plant-declares-these-machines). Of 318 million simulated frames, 99.962% were on time.
+
+### What the machines did
+
+| Up to the 90% | The leader's 8 cores | Its busiest threads, in cores | Its disk | It sent, Mbit/s | The followers | The median agents' machine |
+|---|---|---|---|---|---|---|
+| Load | 60% busy | Background planners 0.8, repair 0.7, `controller` 0.6, `decider` 0.5 | 4% | 121 | 55 to 60% | 42% |
+| The changeover, with no fault | 37% | `judge` 0.5, repair 0.3, `controller` 0.3 | 13% | 30 | 34% | 56% |
+| A room | 62% | Repair 1.2, `controller` 0.7, `decider` 0.5 | 6% | 110 | 44 to 47% | 54% |
+| A room and the leader | 55% | Repair 0.7, `controller` 0.6, `decider` 0.5 | 7% | 79 | 42% | 56% |
+| All controllers restart | 79 to 82% | **Handshakes 1.8 to 2.2,** repair 0.8, `controller` 0.7 | 1% | 24 to 75 | The same | 56% |
+
+The tunnel and other processes that are not ours took 1 to 1.7 cores of each controller, and 110 of the agents' 400 cores.
+
+### Why the last were last
+
+This run had no counters and no profile, so the causes are inferred from its events and threads, and from the runs before it.
+
+| Job | What we saw | Likely cause | Kind |
+|---|---|---|---|
+| Load | No thread was full. Noise displaced 260 chains during it. With agent switches it displaced none, and the load took 9.8 s. | Puts wait for the displaced chains near them, and then fill the client's window. Each planner follows all bookings. | Waiting for others |
+| A room | A machine in the next building lost 41% of its time meanwhile. The last chains got new statuses every few tenths of a second, and stayed `displaced` for up to 9 s. | Each repair's new path failed before it ran, and a chain that has a place is not revoked. | A slower machine |
+| A room and the leader | The verdict came at 1.22 s, and most of the late ones at 2.03 s. | The election took 0.8 s of the two. | A fault |
+| Restart | Handshakes were the largest share. | 3,000 of them, beside the replay of the log into every planner | More work |
+
+### What to do next
+
+1. **End the two seconds of a chain whose repairs keep failing,** or say that each failure starts them again.
+2. **Resume TLS sessions,** and give the planners their bookings after the agents are in.
+3. **Share one copy of the bookings** between a controller's planners, and let a load's waiting puts leave the client's window.
+4. **Let the players record every cycle for which they got no word,** so that N2982 can be decided.
+5. **Run on real servers.** These machines cannot show 99.9%.
