@@ -518,6 +518,29 @@ TEST_F(Programs, NorDoesOneThatLoadsForLongerThanItsTwoSecondsGetASecondTry) {
   EXPECT_EQ(state("mute"), State::revoked);
 }
 
+// The verdict has freed the chains' grants, and the link is back before they are searched.
+class EndedFailure : public Programs, public ::testing::WithParamInterface<Condition> {};
+
+TEST_P(EndedFailure, N3026StillGivesARepairItsOneTryOverADegradedLink) {
+  attach(kEdgeA);
+  run(attached("works"));
+  run(attached("mute"));
+  leader.apply({SetHealth{{{link_part(link_to(kCamera)), Condition::degraded, ledger.tables().time_us}}}});
+  const Micros cut_us = ledger.tables().time_us;
+  judge_and_mend(kEdgeA, Condition::down, cut_us);
+  leader.pass(kSecond);
+  judge(kEdgeA, Condition::failed, cut_us);
+  judge_and_mend(kEdgeA, GetParam(), ledger.tables().time_us);
+  for (const char* id : {"works", "mute"}) ASSERT_THAT(grants(id), ElementsAre(std::pair(kEdgeA, Phase::installing)));
+  start("works");
+  leader.pass(micros(timers::kRecheckUntil) - kSecond);
+  leader.mend();
+  EXPECT_EQ(state("works"), State::running);
+  EXPECT_EQ(state("mute"), State::revoked);
+}
+
+INSTANTIATE_TEST_SUITE_P(Programs, EndedFailure, ::testing::Values(Condition::healthy, Condition::degraded));
+
 TEST_F(Programs, AChainThatIsTakenBackRunsOnlyOnceItsCameraCanHaveHeard) {
   attach(kEdgeA);
   attach(kEdgeB, "next");

@@ -138,6 +138,13 @@ absl::InlinedVector<Need, 3> needs_of(const Tables& tables, const Chain& chain) 
   return needs;
 }
 
+// A repair that has brought no result over a degraded link is displaced by that very verdict. A silence that has ended
+// in such a verdict is older than it.
+bool is_a_try_in_vain(const Tables& tables, const Displacement& failure) {
+  const Health cause = tables.health_of(failure);
+  return cause.condition == Condition::degraded && cause.since_us == failure.since_us;
+}
+
 }  // namespace
 
 std::optional<Need> need_of_version(const Tables& tables, const Version& version) {
@@ -189,7 +196,7 @@ std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need) {
 bool may_take_degraded(const Tables& tables, const Need& need) {
   const std::optional<Displacement>& failure = need.version->displacement;
   return !need.spec().attached ||
-         (failure && lasts(tables, *failure) && tables.time_us < last_try_after(*failure, need.spec()));
+         (failure && !is_a_try_in_vain(tables, *failure) && tables.time_us < last_try_after(*failure, need.spec()));
 }
 
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort) {
