@@ -12,6 +12,7 @@
 A first patch simply opened the links, and such a chain was then repaired for ever: each failed repair was a new displacement, with a new 1.5 s.
 Now it may take one only while its failure *lasts*, which means a silence, and only until that failure's last try. A degraded link is no silence, so each real failure gives one try.
 That needs no stored field, and it replaces the list of links that a chain was on.
+[N3026](n3026-failure-that-ended-too-soon.md) later gave that try to a failure that has ended too.
 
 **Tests.** `*N2263*` in `tests/repair`. `NorDoesOneThatLoadsForLongerThanItsTwoSecondsGetASecondTry` holds the rule where the first displacement has run out.
 
