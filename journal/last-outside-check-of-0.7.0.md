@@ -74,7 +74,7 @@ They do show that the number admitted varies by half between starts on one machi
 
 | | What happens | How often | Before |
 |---|---|---|---|
-| N3025 | A restore undoes a drain that had moved a triggered chain's PLC, but not its camera. The former host then tells the last 2 s of parts as `lost`, of which the other host had told 19 as good. The first of those words has `may_have_skipped`. | Once. Ten such restores with 27 chains did not repeat it. | Not seen in ten |
+| N3025, [since mended](bugs/n3025-parts-told-twice-after-a-restore.md) | A restore undoes a drain that had moved a triggered chain's PLC, but not its camera. The former host then tells the last 2 s of parts as `lost`, of which the other host had told 19 as good. The first of those words has `may_have_skipped`. | Once. Ten such restores with 27 chains did not repeat it. | Not seen in ten |
 | N3026 | All links of the ring are `degraded`, after loss and short outages or for being late. A trunk is cut, and chains are revoked for a link that is only `degraded` and carries other chains. `readmit` brings them back only when a way is `healthy`, which took up to 87 s. | 24 chains in three records, once 13 of 18. With loss alone, 12 cuts revoked none. | It happens too. |
 | N3020 | A device changes its host within about a second of a restore, by a drain or by healing. It is not served for up to 0.4 s, though every agent is heard. | Every time. After 1.5 s, never. | The same |
 | N3021 | Three held results came up to 110 ms before `deliver_at_us`, as a restore took their PLC back to a host that had just restarted. | Once. 15 further restores did not repeat it. | Not seen in five |

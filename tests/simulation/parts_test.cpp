@@ -6,8 +6,10 @@
 #include <sstream>
 
 #include "analysis/pool.h"
+#include "ledger/tables.h"
 #include "model/hosted.h"
 #include "model/segment.h"
+#include "replica/tally.h"
 #include "simulation/script.h"
 
 namespace hollowmere::simulation {
@@ -566,6 +568,45 @@ TEST(TriggeredCamera, N2584APauseOfTheSinksHostLosesNoCountUnlessTheOtherTellsAP
     EXPECT_EQ(plant.doubts(), 0);
   }
   EXPECT_GE(kept, 6);
+}
+
+// The backup's stints do not show that the other host has had the sink. A host that had only just got the sink then,
+// and had told no part, still has the count that it was handed.
+void undo_a_drain(std::uint64_t seed, bool follows_a_drain) {
+  SCOPED_TRACE(::testing::Message() << seed << (follows_a_drain ? " after a drain" : ""));
+  PartLine plant(Wiring::two_hosts, seed);
+  plant.admit(plant.spec);
+  plant.run_parts(kSecond);
+  const auto sinks_host = [&] { return sink_host(*plant.plant, plant.grant(), plc_of(2)); };
+  if (const NodeIndex first = sinks_host(); follows_a_drain) {
+    plant.set_mode(first, Mode::draining);
+    plant.run(2 * kSecond);
+    plant.set_mode(first, Mode::open);
+  }
+  const NodeIndex host = sinks_host();
+  ledger::Tables backup = ledger::decode_tables(ledger::encode_tables(plant.record.tables()));
+  plant.set_mode(host, Mode::draining);
+  if (follows_a_drain) plant.run(kSecond);
+  for (int round = 0; round < 20 && plant.heard().back().agent == host; ++round) plant.run_parts(1);
+  plant.run_parts(static_cast<Micros>(seed % 12) * 200 * kMillisecond);
+  ASSERT_NE(plant.heard().back().agent, host);
+  for (const Member member : {0, 1, 2}) plant.controllers.group.crash(member);
+  ledger::begin_epoch(backup, 2, 1'000'000);
+  // The last listeners are the rules for changes, which go by what clients were told in the lost history.
+  plant.record.on_applied.pop_back();
+  plant.record.on_revision.pop_back();
+  plant.record.restore(backup);
+  plant.controllers.group.seed(0, {Tally::kLineage.cluster, 2, 2}, bytes_of(ledger::encode_tables(backup)));
+  plant.controllers.group.start_all();
+  plant.run_parts(4 * kSecond);
+  plant.expect_results_for(kSecond);
+  EXPECT_EQ(plant.heard().back().agent, host);
+}
+
+TEST(TriggeredCamera, N3025ARestoreThatGivesTheSinkBackRepeatsNothingThatTheOtherHostHasTold) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    for (const bool follows_a_drain : {false, true}) undo_a_drain(seed, follows_a_drain);
+  }
 }
 
 TEST(TriggeredCamera, OneHostOrTheOtherTakesEachPartOfABurstThatSpansAMove) { suffer_faults(Wiring::two_hosts, 5279); }

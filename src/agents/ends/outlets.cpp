@@ -656,8 +656,12 @@ void Outlets::tell(Outlet& outlet, Word word, bool is_unsure, const Moment& now)
   if (frame.follows(outlet.last)) outlet.last = frame;
   outlet.receipts[frame.name_us] = word.receipt;
   if (!is_told || !word.message.is_alive()) word.receipt->fate = word.receipt->fate.value_or(Fate::host_lag);
-  if (const auto window = outlet.parts ? window_of(outlet, frame.name_us) : std::nullopt)
+  if (const auto window = outlet.parts ? window_of(outlet, frame.name_us) : std::nullopt) {
     outlet.parts->look_at(frame, window->first_us, stints_.has_several_hosts(sink));
+    // After the window it is only the next host that has gone ahead, and that one needs this count.
+    if (!is_told && now.plant <= window->until_us && !stints_.is_own_alone(chain, {sink}, frame))
+      outlet.parts->note_rival();
+  }
   if (!is_told) return count(*word.receipt);
   ++tags_;
   if (word.message.is_alive()) {

@@ -40,6 +40,11 @@ void PartWords::look_at(const Instance& instance, Micros first_us, bool has_seve
   next_us_ = std::max(next_us_, instance.name_us + period_us);
 }
 
+// A stint in which nothing has been told yet begins with the count of the host before, or in doubt.
+void PartWords::note_rival() {
+  if (last_told_us_ >= first_us_) lose_count();
+}
+
 // What the host before has handed on holds only if it ends where this stint begins, and nothing has been told since.
 void PartWords::resume(const std::optional<protocol::PartsTold>& handed_on) {
   const Micros left_us = std::exchange(left_us_, kNever);

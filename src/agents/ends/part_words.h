@@ -36,6 +36,8 @@ class PartWords {
 
   // Call it for each instance of this host's stints, whether or not it is told. `first_us` is as in Stints::Window.
   void look_at(const Instance& instance, Micros first_us, bool has_several_hosts);
+  // Another host may have told that instance, though the stints do not show it, as after a restore.
+  void note_rival();
   // `result` is what a chain with a period would be told. `handed_on` is from the host before this one.
   Told tell(attachment::Result result, const Message& message, const std::optional<protocol::PartsTold>& handed_on,
             const Moment& now);
