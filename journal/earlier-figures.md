@@ -172,3 +172,19 @@ With whole agents, the room and its switches fail during a changeover. That took
 | One of two server rooms | 490 | At least 1.4; 1.6; (1.4) | At least 142; 96; (129) | 104 |
 | 1,200 nodes of the site, 67% full | 8,980 | 2.2; 2.0; (3.7) | 2; 0; (20) | 0 |
 | 1,000 nodes and the leader, 90% full | 10,380 | 4.1; 4.2; (9.7) | 1,822; 1,714; (1,758) | 1,443 |
+
+## A hosted campus before searches were brief
+
+Measured on f5806907, on an idle machine.
+
+`generate --topology campus --edge-nodes 1000 --hosted --changes-per-second 20` makes 1,000 servers and 2,140 passive switches. With seeds 8811 to 8813, they hold 14,581; 14,620; 14,623 of 15,000 chains.
+We added the failures to its changeover, and played that with `bench --part outage --agents 16 --traffic 0.01 --planners 6 --tls`. **No chain was attached,** and 1% carried simulated frames. A room is 50 servers, with about 830 chains.
+
+| Lost | Until all run or are revoked, s; the aim is 1.6 | Revoked, % | By one pass by priority |
+|---|---|---|---|
+| A room | 1.57; 1.59; 1.58 | 47; 40; 38 | 43; 40; 41 |
+| A room and the leader | **1.64; 1.75; 1.62** | 41; 45; 47 | |
+| Two rooms, 0.5 s apart, each from its own failure | 1.56; 1.58; 1.56 | 41; 39; 45 | |
+| A core switch | 1.21; 1.10; 1.12 | 86; 76; 80 | 88; 77; 82 |
+| A room, after `assign --more-trees` | **1.71; 1.62; 1.81** | 42; 34; 37 | |
+| A core switch, after that | 1.45; **1.70**; 1.15 | 10; 11; 1 | |

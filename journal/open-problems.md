@@ -7,7 +7,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 
 | Measure | Aim | Where |
 |---|---|---|
-| Outage p99 when 40 nodes fail: 130 to 170 ms | 110 ms | [Figures](../docs/figures.md#outages); [repairs](repairs.md) has what was tried. |
+| Outage p99 when 40 nodes fail: 140 to 160 ms | 110 ms | [Figures](../docs/figures.md#the-steelworks); [repairs](repairs.md) has what was tried. |
 | Loading a passive campus and its waits, large failures, and most measures at 15,000 agents | Various | [the-target-live](the-target-live.md) |
 | Goodput at five times the peak load: 80 to 91% | 90% | [overload](overload.md#from-half-the-peak-to-most-of-it) |
 | The rate on an idle 32 cores is 4% lower without the deleted threads. Huge pages were not measured in a long run, and the planner's value of gaps for batches [is thin](batches.md#from-88-to-96). | No loss, and no trick under 5% | [threads-and-tricks](threads-and-tricks.md#all-deletions-together) |

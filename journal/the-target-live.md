@@ -40,7 +40,7 @@ Before the mends the passive campus loaded in 7.7; 24.4; 22.3 s. In a profile of
 | Revoked, against an offline solve | 2% more | **No** | At least 142; 96; (129) against 104. Their priorities were not looked at. |
 | Two halls at 67% | 1.5 s | **No** | 2.2; 2.0; (3.7) s for 8,982 chains. 2; 0; (20) were revoked, and none offline. |
 | At 90%, with the leader | 2 s | **No** | 4.1; 4.2; (9.7) s for 10,400 chains. 1,822; 1,714; (1,758) were revoked, and 1,443 offline. |
-| 40 nodes of the steelworks; with batches | 110; 150 ms | | Not measured here. [Figures](../docs/figures.md#outages) has the first. |
+| 40 nodes of the steelworks; with batches | 110; 150 ms | | Not measured here. [Figures](../docs/figures.md#the-steelworks) has the first. |
 | Healthy chains lose no cycle | None | Yes | None in a room or on the campus, where a tenth and a hundredth of the chains had frames. In the halls, only to declared jitter. |
 
 The first two runs of the room had 16 and 51 displacements that `replay` took for false alarms (N1185). So their times and revocations are too low.

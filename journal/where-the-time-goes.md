@@ -520,7 +520,7 @@ Outages come in steps of one cycle of 10 ms, so forty nodes may have lost only a
 ### The hosted campus
 
 Only the new code ran, on seeds 8811 to 8813 of `generate`, with no attached chain. The 1.79; 1.61; 1.86 s of c4b144aa were on another generator's campus, whose rooms had 1,076 to 1,418 chains against 830 here, so they do not compare closely.
-[The figures](../docs/figures.md#a-campus) have the runs with 16 agent processes. Their scenario pauses `b4`'s servers at 8 s, `b7`'s and the leader at 19 s, `b10`'s at 31 s, `b13`'s at 31.5 s, and `b16-door0` at 43 s. Each is back after 4 to 5 s.
+[These figures](earlier-figures.md#a-hosted-campus-before-searches-were-brief) have the runs with 16 agent processes. Their scenario pauses `b4`'s servers at 8 s, `b7`'s and the leader at 19 s, `b10`'s at 31 s, `b13`'s at 31.5 s, and `b16-door0` at 43 s. Each is back after 4 to 5 s.
 All their checks passed, no healthy chain was displaced, and a load took 4.5; 3.7; 3.6 s against an aim of 3. The yardstick's pass saw the plant before its changeover, so the 47% against 43% of one seed neither shows nor rules out the aim of 2% more.
 
 The same rooms ran under `bench/scale/agents.py --full`, with an agent core for each server. The host withheld 0.5 to 1.6 core-seconds.
