@@ -68,8 +68,8 @@ class PutBesideAChange(AddedCable):
         plant = json.loads((self.fixture / "plant.json").read_text())
         harness.run("verify", self.fixture / "plant.json", self.fixture / "ledger.json")
         switch, = (node for node in plant["nodes"] if node.get("passive"))
-        switch["buffer_bytes"] = switch["port_buffer_bytes"] = 29_000
+        switch["buffer_bytes"] = switch["port_buffer_bytes"] = 29_800
         smaller = self.folder / "smaller.json"
         smaller.write_text(json.dumps(plant))
         said = harness.run("verify", smaller, self.fixture / "ledger.json", expect=1)
-        self.assertIn("its buffer_bytes is 29000", said.stdout)
+        self.assertIn("its buffer_bytes is 29800", said.stdout)

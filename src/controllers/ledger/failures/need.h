@@ -82,7 +82,7 @@ bool must_leave_unprotected(const Tables& tables, const Grant& grant);
 std::vector<NodeIndex> ends_to_spare(const Tables& tables, const Need& need);
 
 // Whether it takes a degraded link or way as a last resort. Real frames may never get across one, so an attached chain
-// has only until its last try after a failure that lasts. A repair that has had that try is no such failure.
+// has only until its last try after a failure. A repair that has had that try in vain gets no second one.
 bool may_take_degraded(const Tables& tables, const Need& need);
 // Whether the grants for that need may use the part. A graph that is mended may stay on what works, cordoned or not.
 bool is_open_to(const Tables& tables, const Need& need, PartIndex part, bool last_resort);
