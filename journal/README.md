@@ -239,6 +239,7 @@ Each file in [bugs](bugs/) has one bug, or a few of a kind, by number: who found
 - [last-outside-check-of-0.7.0](last-outside-check-of-0.7.0.md): a record of 698 faults and changes, with failed switches, graphs, batches and restores, and seven finds.
 - [second-reading-of-the-last-changes](second-reading-of-the-last-changes.md): whether two tighter port bounds are sound, and four faults found by reading.
 - [checks-of-0.7.0](checks-of-0.7.0.md): the data of eight releases, upgrades of running plants, old programs and the package.
+- [size-of-0.7.0](size-of-0.7.0.md): why the code and the manual are both over their caps.
 - [a-newcomers-eight-cameras](a-newcomers-eight-cameras.md): what a newcomer had to read and to guess.
 - [silent-regions-on-passive-switches](silent-regions-on-passive-switches.md): why half of those seeds failed.
 - [checking-levels](checking-levels.md): the ports' levels from outside, and the small class on Linux bridges.

@@ -40,3 +40,9 @@ The same model followed those steps with a measured profile, and all 208 parts g
 
 `docs/` went from 66,200 words to 60,700, which misses the aim of 55,000. Out went what another page, `--help`, `openapi.json` or a header says, sample outputs that the text repeated, and some rare exceptions.
 The pages were terse before. What is left is mostly limits, formats, procedures and the rules that the checkers follow, so a further 5,700 words would have cost facts or made the sentences denser.
+
+## A second newcomer
+
+Another model, which had read neither the code nor the manual, tried the mended pages with two servers and pictures of 60 kB. It ran at the first try, and all 442 parts got their verdict in time.
+**It read 3,628 words and seven example files, and guessed three things:** that the example's numbers hold eight cameras, the unit of `wait`'s timeout, and that a group takes a list. It was also surprised that one PLC's verdicts came on two servers.
+The pages now say all four, and were not tried again. Two messages still read like faults: `assign` says that it gave "a class to 0", and `apply` says that no frame "is coming" before it succeeds.

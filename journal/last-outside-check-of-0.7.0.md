@@ -88,3 +88,7 @@ They do show that the number admitted varies by half between starts on one machi
 - Promise 4 beyond faults of controllers, promise 9, and promise 10 beyond one atomic changeover. Timed changes and cancels.
 - Whether ports overflow. A failed switch here only silences its links at the agents.
 - Zones, a lost room, real frames on the campus, the GigE source, the OPC UA sink, and programs with the SDK of 0.6.0.
+
+## Afterwards
+
+N3025 and the revocations of N3026 were mended after this record, each with a test that fails without its mend. The record was not repeated on those two changes.

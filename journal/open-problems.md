@@ -29,7 +29,7 @@ Each line links to its evidence. Take a line out when it is done. [Figures](../d
 | p99 at 20,000 changes a second with 1,000 agents: 67 to 119 ms on one machine, and 125 to 247 on 109. With an MTU of 1,500, losing the leader then starts one election after another. The burst also collapsed twice on a host that withheld much time. | 20 ms on one machine, and 50 ms on a hundred | [agents-in-a-burst](agents-in-a-burst.md#time-slices), [separate-machines](separate-machines.md#the-site-once-more) |
 | p99 to `admitted` among fully protected chains: 7.5 to 9.1 ms, not measured since 0.2.0 | 5 ms | [earlier-figures](earlier-figures.md#waits) |
 | A controller's memory stays near 950 MiB for 40 minutes, with peaks of 1,317. A slow rise is not ruled out. | Flat, within 1 GiB | [memory](memory.md#why-it-crept-and-where-it-ends) |
-| `src/` has grown from 62,000 lines to 77,000, in 0.5.0 to 113,000, and now to 139,600. | 135,000 | [tree-by-process](tree-by-process.md#size) |
+| `src/` has grown from 62,000 lines to 77,000, in 0.5.0 to 113,000, and now to 144,600. The manual has 58,300 words. | 135,000; 55,000 | [size-of-0.7.0](size-of-0.7.0.md) |
 
 ## Limits of the design
 

@@ -57,6 +57,8 @@ class ShorterDeadlines(Line):
             done = self.cluster.cli_json(command, "-f", self.write("weld.json", spec), expect=expect)
             return done["results"][0].get("most_late_results", 0)
         self.assertEqual(most_late("plan", {**weld("better"), "deadline_us": 500_000}, 1), 0)
+        # Its results would otherwise come early, and keep none waiting.
+        self.assertEqual(most_late("apply", {**weld("good"), "deliver_at_us": 280_000}, 0), 0)
         quick = {**weld("good"), "stages": [], "deadline_us": 100_000}
         most = most_late("plan", quick, 1)
         self.assertIn(most, (3, 4))  # the old path takes about 300 ms, and a period 50 ms
@@ -72,6 +74,13 @@ class ShorterDeadlines(Line):
         wait_for(lambda: held_back() or self.cluster.stalls.may_have_raised_alarms(),
                  "the late results to be listed, with no blame on the sink")
         self.assertLessEqual(held_back(), most)
+
+    def test_the_count_allows_for_results_that_the_old_spec_holds(self):
+        """N3061."""
+        self.apply([{**weld("good"), "deliver_at_us": 900_000}], expect=0)
+        quick = self.write("weld.json", {**weld("good"), "stages": [], "deadline_us": 100_000})
+        result, = self.cluster.cli_json("plan", "-f", quick, expect=1)["results"]
+        self.assertIn(result["most_late_results"], (15, 16))  # 800 ms later, less a period or a part of one
 
 
 class FailedTrials(Line):

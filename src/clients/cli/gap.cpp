@@ -58,7 +58,8 @@ std::int64_t most_late_results(const boost::json::value& before, const boost::js
       if (sink.node != was.node || sink.deadline_us >= was.deadline_us) continue;
       for (const Holding& holding : old.grants) {
         if (holding.phase != Phase::active || holding.grant->is_fallback()) continue;
-        const Micros takes_us = std::min<Micros>(time_on_the_way(*holding.grant, plant), was.deadline_us);
+        const Micros takes_us = std::min<Micros>(
+            std::max<Micros>(time_on_the_way(*holding.grant, plant), was.deliver_at_us), was.deadline_us);
         wait_us =
             std::max(wait_us, holding.grant->release_us + takes_us - Cycles(*old.spec).length_us() - sink.deadline_us);
       }
