@@ -71,3 +71,10 @@ Neither was installed, so the units and the package's scripts did not run.
 ## Building eight releases
 
 Most of a file's time goes into headers, so we compiled up to 16 files of a folder together, at `-O1` or `-O0`, and split a group whose private names clashed. The 565 files of 0.6.0 made 123 objects in four minutes.
+
+## On the final code
+
+All of this ran again on bd4db404, while sanitized tests used the idle time. The data of all eight releases opened whole, both upgrades of running plants kept everything, and both packages ran their chains.
+Of the 224 scripts of bugs, 219 passed. The other five are N1514, N1593, N1596, N1598 and N1639, as on 0.6.0.
+
+One more test of 0.6.0 is outdated, and failed twice. It waits for results to be late behind a slower old spec's, and [those now come early](bugs/n3061-late-results-behind-held-ones.md). Nothing else failed.

@@ -6,3 +6,5 @@ On a busy machine the test had passed through its excuse for stalls. It now give
 **Cause.** That showed that `most_late_results` went by the old grant's time on the way alone. An old spec that holds its results until 900 ms keeps 15 or 16 of a quick successor's waiting, and `plan` said 3 or 4.
 
 **Fix.** It takes the later of that time and `deliver_at_us`. `test_the_count_allows_for_results_that_the_old_spec_holds` fails without it.
+
+No second reader has seen the changed test.
