@@ -91,4 +91,11 @@ They do show that the number admitted varies by half between starts on one machi
 
 ## Afterwards
 
-N3025 and the revocations of N3026 were mended after this record, each with a test that fails without its mend. The record was not repeated on those two changes.
+N3025 and the revocations of N3026 were mended after this record, each with a test that fails without its mend. Somebody who wrote neither then ran the same programs on 934e71d4, on an idle machine: five clusters for 140 s each, with new seeds and 157,946 words. No payload was wrong, and no part was told twice.
+
+It showed two new faults, once each, which are open as N3062 and have no test:
+
+- A cut of 60 ms in a server's cable left a camera's two hosts taking turns within a burst of three parts. The sink heard `no_grant` for the third, then the first one's result, and nothing of the second. Both words had `may_have_skipped`.
+- As a host's agent was killed, both hosts' `push` took one part. The sink was not told of it twice.
+
+Its other remarks were of kinds that the record above has too, and were not traced one by one.
